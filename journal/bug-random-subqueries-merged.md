@@ -6,6 +6,9 @@
 
 **Cause.** Equal subqueries and aggregates are merged, so that `GROUP BY` and `ORDER BY` can repeat an output. That was done in every clause.
 
-**Fix.** Those that draw random values are merged only in `GROUP BY`, `ORDER BY` and `DISTINCT ON`.
+**Fix.** Those that draw random values are not merged in a select list, `VALUES` or `WHERE`, unless they may be a grouping key.
+
+**A bug of the first fix**, found by the tester of the SQL fixes (a model). It merged them only in `GROUP BY`, `ORDER BY` and `DISTINCT ON`. But one written term is bound
+several times in a named window and in an array of percentiles, and `HAVING` must match a key. Test: `oneRandomValueIsDrawnOnce`.
 
 **Test.** `RepeatedExpressionsTest.eachRandomValueIsDrawnByItself`. **Cost.** None seen.

@@ -3,6 +3,7 @@ package winnow.lab.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,6 +24,7 @@ class RepeatedExpressionsTest {
       CREATE TABLE t (id int PRIMARY KEY, account text, d date, qty int, amount int);
       INSERT INTO t VALUES (1, 'a', '2026-01-01', 1, 1), (2, 'a', '2026-01-02', 2, 20),
         (3, 'b', '2026-01-03', 1, 3), (4, 'b', '2026-02-03', 1, 777);
+      CREATE VIEW many AS SELECT generate_series(1, 1000) id;
       CREATE VIEW past AS SELECT * FROM t WHERE d <> current_date""";
 
   private static ProcessCluster node;
@@ -62,6 +64,7 @@ class RepeatedExpressionsTest {
         "SELECT (SELECT count(*) FROM past p WHERE p.qty = t.qty) FROM t GROUP BY qty, current_date",
         "SELECT qty, qty + 1, (SELECT count(*) FROM t u WHERE u.id = t.qty + 1),"
             + " qty + 1 IN (SELECT id FROM t) FROM t GROUP BY GROUPING SETS (qty, qty + 1)",
+        "SELECT qty::bigint, qty + 1 FROM t GROUP BY GROUPING SETS (qty::bigint, qty)",
         "SELECT qty, generate_series(1, qty + 1) FROM t GROUP BY GROUPING SETS (qty, qty + 1)",
         "SELECT one, (SELECT count(*) FROM t WHERE id = one) FROM (SELECT 1 AS one) s"
             + " GROUP BY ROLLUP (one)",
@@ -92,6 +95,52 @@ class RepeatedExpressionsTest {
       })
   void eachRandomValueIsDrawnByItself(String query) throws SQLException {
     assertSameAnswer(query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(DISTINCT x) FROM (SELECT (SELECT random() * max(id) FROM t) x FROM many) s",
+        "SELECT bool_and((n <= 500) = (half = 1)) FROM (SELECT row_number() OVER w n,"
+            + " ntile(2) OVER w half FROM many WINDOW w AS (ORDER BY random())) s",
+        "SELECT bool_and(n = r) FROM (SELECT row_number() OVER w n, rank() OVER w r FROM many"
+            + " WINDOW w AS (ORDER BY (SELECT random() + id - id))) s",
+        "SELECT p[1] = p[2] FROM (SELECT percentile_disc(ARRAY[0.5, 0.5])"
+            + " WITHIN GROUP (ORDER BY random()) p FROM many) s",
+        "SELECT count(*) > 0 FROM (SELECT (SELECT random() + qty), (SELECT random() + qty) FROM t"
+            + " GROUP BY 1 HAVING (SELECT random() + qty) > 0) s",
+        "SELECT count(*) FROM (SELECT DISTINCT sum((SELECT random())) FROM t"
+            + " ORDER BY sum((SELECT random()))) s",
+      })
+  void oneRandomValueIsDrawnOnce(String query) throws SQLException {
+    assertSameAnswer(query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(DISTINCT x) > 1 FROM (SELECT unnest(ARRAY[random(), NULL]) x FROM many) s",
+        "SELECT count(DISTINCT n) > 1 FROM (SELECT id, count(*) n FROM"
+            + " (SELECT id, generate_series(1, 1 + (random() * 20)::int) FROM many) s GROUP BY id) c",
+        "SELECT bool_or(x = y) FROM (SELECT random() x, random() y FROM many ORDER BY 1, 2) s",
+        "SELECT bool_or(x = y) FROM (SELECT random() x, random() y FROM many GROUP BY id, 1, 2) s",
+        "SELECT max(y) < 0.5"
+            + " FROM (SELECT random() x, random() y FROM many ORDER BY y LIMIT 100) s",
+        "SELECT count(DISTINCT x) > 1"
+            + " FROM (SELECT (SELECT t.id + 0 * m.id FROM t ORDER BY random() LIMIT 1) x FROM many m) s",
+      })
+  void aRandomValueIsDrawnForEachRowAndOutput(String query) throws SQLException {
+    assertSameAnswer(query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (random(), 0) <= (0.5, 9) FROM t",
+        "SELECT qty + 1::bigint FROM t GROUP BY GROUPING SETS (qty::bigint, qty)"
+      })
+  void whatWouldGetAnotherMeaningIsRefused(String query) {
+    refused("0A000", db, query);
   }
 
   @ParameterizedTest

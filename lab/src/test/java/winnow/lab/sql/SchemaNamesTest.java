@@ -7,12 +7,15 @@ import static winnow.lab.sql.Refusal.refused;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.ProcessCluster;
 
 /** A table has one name in three schemas, and a column's schema says which is meant. */
 class SchemaNamesTest {
+  private static final String TABLE =
+      "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (2)";
   private static final String RESENT =
       "SELECT id FROM t WHERE EXISTS (SELECT FROM excluded.t WHERE excluded.t.id = public.t.id)";
 
@@ -20,7 +23,7 @@ class SchemaNamesTest {
   void aColumnIsOfTheTableInItsSchema(@TempDir Path folder) throws Exception {
     try (ProcessCluster node = ProcessCluster.start(folder, 1);
         Connection db = node.connect(0)) {
-      execute(db, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (2)");
+      execute(db, TABLE);
       assertThat(rows(db, RESENT)).containsExactly("2");
       assertThat(
               rows(
@@ -32,10 +35,30 @@ class SchemaNamesTest {
               rows(db, "SELECT pg_catalog.pg_class.relkind FROM pg_class WHERE relname = 't_pkey'"))
           .containsExactly("i");
       refused("42P01", db, RESENT.replace("FROM t WHERE", "FROM t x WHERE"));
+    }
+  }
 
-      execute(db, "CREATE VIEW v AS " + RESENT + "; ALTER TABLE t RENAME TO u");
-      assertThat(rows(db, "TABLE v")).containsExactly("2");
-      assertThat(rows(db, rows(db, "SELECT pg_get_viewdef('v')").getFirst())).containsExactly("2");
+  @Test
+  void aViewsTextKeepsThemApartAfterARename(@TempDir Path folder) throws Exception {
+    List<String> queries =
+        List.of(
+            RESENT,
+            "SELECT id FROM t WHERE EXISTS (SELECT FROM excluded.t t WHERE t.id = public.t.id)",
+            "SELECT t.* FROM t WHERE EXISTS (SELECT FROM excluded.t WHERE t.id = public . t.id)",
+            "SELECT public.t.id FROM t WHERE id > 1 INTERSECT SELECT t.id FROM excluded.t");
+    try (ProcessCluster node = ProcessCluster.start(folder, 1);
+        Connection db = node.connect(0)) {
+      execute(db, TABLE);
+      for (int i = 0; i < queries.size(); i++) {
+        execute(db, "CREATE VIEW v" + i + " AS " + queries.get(i));
+      }
+      execute(db, "ALTER TABLE t RENAME TO u");
+
+      for (int i = 0; i < queries.size(); i++) {
+        String text = rows(db, "SELECT pg_get_viewdef('v" + i + "')").getFirst();
+        assertThat(rows(db, "TABLE v" + i)).containsExactly("2");
+        assertThat(rows(db, text)).as(text).containsExactly("2");
+      }
     }
   }
 }

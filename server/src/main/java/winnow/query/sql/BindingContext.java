@@ -12,6 +12,7 @@ import winnow.query.sql.rel.Discreet;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
 import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Term;
 
 /** What all parts of one statement share while it is bound. */
 final class BindingContext {
@@ -22,6 +23,7 @@ final class BindingContext {
   private final Set<String> reached = new TreeSet<>();
   private final IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents =
       new IdentityHashMap<>();
+  private final IdentityHashMap<Term, Names.Range> qualified = new IdentityHashMap<>();
   private final boolean forOutsider;
   private boolean expandsViews = true;
   private boolean readsCatalog;
@@ -96,6 +98,15 @@ final class BindingContext {
   /** The columns that each SELECT may use only because it groups by their table's key. */
   IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents() {
     return dependents;
+  }
+
+  void noteQualified(Term column, Names.Range table) {
+    qualified.put(column, table);
+  }
+
+  /** The table of each column or star that was written with one. */
+  IdentityHashMap<Term, Names.Range> qualified() {
+    return qualified;
   }
 
   void noteRelation(String name, boolean insideView) {

@@ -59,13 +59,15 @@ final class Block {
   private final IdentityHashMap<Term, String> subqueryNames = new IdentityHashMap<>();
   private final List<Repeat> subqueries = new ArrayList<>();
   private final Map<String, Term.Window> windows;
+  private final boolean grouped;
   private @Nullable Ref rowFunction;
 
   Block(BindingContext statement) {
-    this(statement, Map.of());
+    this(statement, Map.of(), false);
   }
 
-  Block(BindingContext statement, Map<String, Term.Window> windows) {
+  Block(BindingContext statement, Map<String, Term.Window> windows, boolean grouped) {
+    this.grouped = grouped;
     this.statement = statement;
     this.firstVariable = statement.variables().next();
     this.windows = windows;
@@ -100,9 +102,9 @@ final class Block {
   }
 
   /** Equal calls are one value, as in {@link #once}. */
-  Ref want(AggregateCall call, boolean mayRepeatAnOutput) {
+  Ref want(AggregateCall call, boolean mayRepeat) {
     Ref earlier = firstOfCall.get(call);
-    if (earlier != null && (mayRepeatAnOutput || !drawsRandomValues(call))) {
+    if (earlier != null && (mayRepeat || !drawsRandomValues(call))) {
       return earlier;
     }
     Ref variable = statement.variables().fresh(call.type());
@@ -117,15 +119,17 @@ final class Block {
 
   /**
    * A subquery that is written twice is one value, so that GROUP BY and ORDER BY can repeat it.
-   * Elsewhere, each draws its own random values.
+   * Elsewhere each draws its own random values, unless it may be a key that others have to match.
    */
-  Expr once(Term written, Scope scope, boolean mayRepeatAnOutput, Supplier<Expr> binding) {
+  Expr once(Term written, Scope scope, boolean mayRepeat, Supplier<Expr> binding) {
     // Not hashed: a term that is not yet bound may share its parts into a huge tree.
     for (Repeat earlier : subqueries) {
       if (earlier.names() == scope.names()
           && earlier.arguments() == scope.arguments()
           && earlier.written().equals(written)
-          && (mayRepeatAnOutput || !drawsRandomValues(earlier.value()))) {
+          && (mayRepeat
+              || !drawsRandomValues(earlier.value())
+              || mayBeKey(earlier.value(), scope.names()))) {
         if (written instanceof Term.Subquery) {
           subqueryNames.put(written, subqueryNames.get(earlier.written()));
         }
@@ -151,6 +155,10 @@ final class Block {
       case Exists(Rel rows) -> Facts.isVolatile(rows);
       case null, default -> false;
     };
+  }
+
+  private boolean mayBeKey(Expr subquery, Names names) {
+    return grouped && readBy(subquery).intersects(names.variables());
   }
 
   void nameColumn(Term.Subquery subquery, String name) {

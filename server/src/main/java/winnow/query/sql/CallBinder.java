@@ -156,7 +156,7 @@ record CallBinder(TermBinder terms) {
     }
     AggregateCall bound = Typing.aggregate(call.name(), arguments, call.distinct(), filter, order);
     bound.arguments().forEach(terms::learn);
-    return terms.block().want(bound, terms.mayRepeatAnOutput());
+    return terms.block().want(bound, terms.mayRepeat() || call.withinGroup());
   }
 
   private Expr grouping(Term.Call call) {

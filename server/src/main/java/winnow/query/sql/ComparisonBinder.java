@@ -88,6 +88,9 @@ record ComparisonBinder(TermBinder terms) {
     Expr rest = lastPair;
     for (int i = left.size() - 2; i >= 0; i--) {
       Expr decides = call(name.substring(0, 1), left.get(i), right.get(i));
+      if (Typing.isVolatile(decides)) {
+        throw Tokens.unsupported("ordering rows by a random value before their last field");
+      }
       rest = call("or", decides, call("and", copy(call("=", left.get(i), right.get(i))), rest));
     }
     return rest;

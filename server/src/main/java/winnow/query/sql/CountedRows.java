@@ -18,14 +18,14 @@ record CountedRows(TermBinder terms) {
   Expr bind(Term argument) {
     return switch (argument) {
       case Term.Row(List<Term> fields) -> spelled(terms.bindAll(fields));
-      case Term.Star(List<String> table) -> sequenceNumber(table);
+      case Term.Star star -> sequenceNumber(star);
       default -> terms.bind(argument);
     };
   }
 
   /** Each winner has its own, and a row that an outer join pads has none. */
-  private Expr sequenceNumber(List<String> table) {
-    return terms.scope().columnsOf(table).stream()
+  private Expr sequenceNumber(Term.Star star) {
+    return terms.columnsOf(star, star.table()).stream()
         .filter(Names.Column::hidden)
         .map(Names.Column::value)
         .findFirst()

@@ -21,6 +21,7 @@ import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.Rel.Def;
 import winnow.query.sql.rel.RelVariables;
 import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Tokens;
 
 /** Builds a SELECT's groups, and restates its later expressions over them. */
 final class Grouping {
@@ -33,6 +34,7 @@ final class Grouping {
   private final BitSet ungrouped = new BitSet();
   private final BitSet dependent = new BitSet();
   private final QuerySyntax.Select select;
+  private List<List<Expr>> groupedBy = List.of();
 
   Grouping(QuerySyntax.Select select, Block block, Names names) {
     this.select = select;
@@ -44,6 +46,7 @@ final class Grouping {
   /** The stage after grouping by each of the sets. */
   SelectStage group(SelectStage before, List<List<Expr>> sets) {
     Rel from = before.rel();
+    groupedBy = sets;
     ungrouped.or(from.yielded());
     Map<Expr, Expr> taken = new LinkedHashMap<>();
     for (List<Expr> set : sets) {
@@ -226,9 +229,21 @@ final class Grouping {
     return keys.get(expr);
   }
 
+  /** A cast that an operator implies looks like a written one, but would mean the other key. */
+  private void refuseIfImplied(Expr key) {
+    if (key instanceof Expr.Cast(Expr operand, Type to)
+        && Typing.widens(operand.type(), to)
+        && keys.containsKey(operand)
+        && groupedBy.stream().anyMatch(set -> set.contains(key) != set.contains(operand))) {
+      throw Tokens.unsupported(
+          "computing with a value that is a grouping key both as it is and cast to a wider type");
+    }
+  }
+
   private Expr regroupOperand(Expr expr) {
     Ref key = expr instanceof Expr.Literal ? null : use(expr);
     if (key != null) {
+      refuseIfImplied(expr);
       return key;
     }
     if (expr instanceof Ref ref && ungrouped.get(ref.index())) {

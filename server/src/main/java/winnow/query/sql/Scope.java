@@ -6,7 +6,6 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.View;
 import winnow.query.plan.Expr;
-import winnow.query.sql.syntax.Term;
 import winnow.query.sql.syntax.Tokens;
 
 /**
@@ -69,37 +68,26 @@ record Scope(
     return null;
   }
 
-  Expr column(Term.Name name) {
-    List<String> parts = name.parts();
+  /** Null if no table has a column of this name. */
+  Names.@Nullable Column column(String name) {
     Names.Column found = null;
-    if (parts.size() > 1) {
-      found = Names.find(columnsOf(parts.subList(0, parts.size() - 1)), name.column());
-    } else {
-      for (Scope scope = this; scope != null && found == null; scope = scope.outer) {
-        found = Names.find(scope.names.columns(), name.column());
-      }
+    for (Scope scope = this; scope != null && found == null; scope = scope.outer) {
+      found = Names.find(scope.names.columns(), name);
     }
-    if (found != null) {
-      return found.value();
-    }
-    if (parts.size() == 1 && names.table(name.column()) != null) {
-      throw Tokens.unsupported("a whole row as a value");
-    }
-    String written = parts.size() == 1 ? '"' + name.column() + '"' : String.join(".", parts);
-    throw new WinnowException(SqlState.UNDEFINED_COLUMN, "column " + written + " does not exist");
+    return found;
   }
 
   /**
-   * The columns of the table with this name, which may follow its schema. A stored view may name a
-   * wrong schema, since earlier releases let it.
+   * The table with this name, which may follow its schema. A stored view may name a wrong schema,
+   * since earlier releases let it.
    */
-  List<Names.Column> columnsOf(List<String> table) {
+  Names.Range table(List<String> table) {
     String schema = table.size() > 1 ? table.get(table.size() - 2) : null;
     Names.Range fallback = null;
     for (Scope scope = this; scope != null; scope = scope.outer) {
       Names.Range range = scope.names.table(table.getLast());
       if (range != null && (schema == null || schema.equals(range.schema()))) {
-        return range.columns();
+        return range;
       }
       if (range != null && fallback == null && (range.schema() == null || view != null)) {
         fallback = range;
@@ -110,6 +98,6 @@ record Scope(
           SqlState.UNDEFINED_TABLE,
           "missing FROM-clause entry for table \"" + String.join(".", table) + "\"");
     }
-    return fallback.columns();
+    return fallback;
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;
 import winnow.query.plan.SortKey;
+import winnow.query.sql.rel.Exprs;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Term;
@@ -19,13 +20,13 @@ record SelectList(List<String> names, List<Expr> values) {
     List<String> names = new ArrayList<>();
     List<Expr> values = new ArrayList<>();
     for (QuerySyntax.Item item : items) {
-      if (item.term() instanceof Term.Star(List<String> table)) {
-        for (Names.Column column : starred(table, terms.scope())) {
+      if (item.term() instanceof Term.Star star) {
+        for (Names.Column column : starred(star, terms)) {
           names.add(column.name());
           values.add(column.value());
         }
       } else {
-        values.add(terms.bind(item.term()));
+        values.add(unlike(values, terms.bind(item.term())));
         names.add(label(item, terms.block()));
       }
       if (values.size() > QuerySyntax.MAX_COLUMNS) {
@@ -35,17 +36,29 @@ record SelectList(List<String> names, List<Expr> values) {
     return new SelectList(names, values);
   }
 
+  /** Keys find their outputs by equality, so two random outputs must not be equal. */
+  private static Expr unlike(List<Expr> earlier, Expr value) {
+    if (!Typing.isVolatile(value) || !earlier.contains(value)) {
+      return value;
+    }
+    Expr place = Exprs.bigint(earlier.size());
+    return Expr.onlyIf(Exprs.call("=", place, place), value);
+  }
+
   /** The items' names over rows that do not exist. */
   static Bound ofNulls(List<QuerySyntax.Item> items, Block block, Rel noRows) {
     List<String> names = items.stream().map(item -> label(item, block)).toList();
     return new Bound(noRows, Collections.nCopies(items.size(), new Expr.Untyped(null)), names);
   }
 
-  private static List<Names.Column> starred(List<String> table, Scope scope) {
+  private static List<Names.Column> starred(Term.Star star, TermBinder terms) {
+    List<String> table = star.table();
+    Scope scope = terms.scope();
     if (table.isEmpty() && scope.names().equals(Names.NONE)) {
       throw SqlErrors.syntax("SELECT * with no tables specified is not valid");
     }
-    List<Names.Column> columns = table.isEmpty() ? scope.names().columns() : scope.columnsOf(table);
+    List<Names.Column> columns =
+        table.isEmpty() ? scope.names().columns() : terms.columnsOf(star, table);
     return columns.stream().filter(column -> !column.hidden()).toList();
   }
 

@@ -39,6 +39,8 @@ final class SelectStage {
   /** By the wanted variable, and then the conditions under which it was computed. */
   private final Map<List<Expr>, Expr> supplied = new HashMap<>();
 
+  private final Map<Expr, Expr> windowKeys = new HashMap<>();
+
   SelectStage(Block block, Rel rel) {
     this(block, rel, (expr, _) -> expr);
   }
@@ -151,13 +153,21 @@ final class SelectStage {
                 rows.any(inside(subquery), takeSought(subquery, test), guard);
             case Block.Windowed windowed -> window((Ref) expr, windowed);
             case Block.Each(Rel values, Expr each) -> {
-              rows.join(JoinKind.INNER, take(values, Place.OPERAND), Expr.Literal.TRUE);
+              rows.join(
+                  JoinKind.INNER, drawnForEachRow(take(values, Place.OPERAND)), Expr.Literal.TRUE);
               yield each;
             }
           };
       supplied.put(key, value);
     }
     return block.statement().variables().copy(value);
+  }
+
+  /** Rows that read no column would otherwise be made once, and paired with all. */
+  private Rel drawnForEachRow(Rel values) {
+    return values.free().isEmpty()
+        ? values.mapAllExprs(expr -> Exprs.reads(expr).isEmpty() ? rows.fixed(expr) : expr)
+        : values;
   }
 
   /** A subquery reads this query's values as they are at this stage. */
@@ -169,9 +179,15 @@ final class SelectStage {
     return rel.free().isEmpty() ? rel : rel.mapAllExprs(expr -> take(expr, place));
   }
 
+  /** Calls over one window share its random order. */
+  private Expr windowKey(Expr written) {
+    Expr key = take(written);
+    return windowKeys.computeIfAbsent(key, rows::fixed);
+  }
+
   private Expr window(Ref variable, Block.Windowed windowed) {
-    List<Expr> partition = Expr.map(windowed.partition(), this::takeFixed);
-    List<SortKey> order = SortKey.map(windowed.order(), this::takeFixed);
+    List<Expr> partition = Expr.map(windowed.partition(), this::windowKey);
+    List<SortKey> order = SortKey.map(windowed.order(), this::windowKey);
     Expr filter = rows.fixed(take(windowed.call().filter(), Place.OPERAND));
     WindowCall call = windowed.call().mapExprs(expr -> takeIf(filter, expr, Place.OPERAND));
     List<Expr> arguments = Expr.map(call.arguments(), value -> fixedIf(filter, value));

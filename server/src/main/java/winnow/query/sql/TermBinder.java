@@ -23,11 +23,11 @@ import winnow.query.sql.syntax.Tokens;
 record TermBinder(Block block, Scope scope, String clause) {
 
   private static final Set<String> COLLATIONS = Set.of("C", "POSIX", "default", "ucs_basic");
-  private static final Set<String> REPEATING_OUTPUTS =
-      Set.of("GROUP BY", "ORDER BY", "DISTINCT ON");
+  private static final Set<String> DRAWING_ANEW = Set.of("SELECT", "VALUES", "WHERE");
 
-  boolean mayRepeatAnOutput() {
-    return REPEATING_OUTPUTS.contains(clause);
+  /** Whether a term here may stand for an equal one that was bound before. */
+  boolean mayRepeat() {
+    return !DRAWING_ANEW.contains(clause);
   }
 
   List<Expr> bindAll(List<Term> terms) {
@@ -53,7 +53,7 @@ record TermBinder(Block block, Scope scope, String clause) {
           scope.arguments() == null
               ? block.statement().parameters().use(number - 1)
               : block.statement().variables().copy(scope.arguments().get(number - 1));
-      case Term.Name name -> scope.column(name);
+      case Term.Name name -> column(name);
       case Term.Cast cast -> learn(new Introspection(this).cast(cast));
       case Term.Collate collate -> collated(collate);
       case Term.Operator operator ->
@@ -64,13 +64,12 @@ record TermBinder(Block block, Scope scope, String clause) {
           learn(withoutRowFunction("COALESCE", () -> new CallBinder(this).bind(call)));
       case Term.Call call -> learn(new CallBinder(this).bind(call));
       case Term.Case choice -> learn(withoutRowFunction("CASE", () -> choice(choice)));
-      case Term.Subquery subquery ->
-          block.once(term, scope, mayRepeatAnOutput(), () -> scalar(subquery));
+      case Term.Subquery subquery -> block.once(term, scope, mayRepeat(), () -> scalar(subquery));
       case Term.Exists(QuerySyntax query) ->
           block.once(
               term,
               scope,
-              mayRepeatAnOutput(),
+              mayRepeat(),
               () -> block.want(new Block.Exists(subquery(query).rel()), Type.BOOL));
       case Term.Star _,
           Term.Row _,
@@ -80,6 +79,29 @@ record TermBinder(Block block, Scope scope, String clause) {
           Term.Subscript _ ->
           new Introspection(this).array(term);
     };
+  }
+
+  private Expr column(Term.Name name) {
+    List<String> parts = name.parts();
+    Names.Column found =
+        parts.size() == 1
+            ? scope.column(name.column())
+            : Names.find(columnsOf(name, parts.subList(0, parts.size() - 1)), name.column());
+    if (found != null) {
+      return found.value();
+    }
+    if (parts.size() == 1 && scope.names().table(name.column()) != null) {
+      throw Tokens.unsupported("a whole row as a value");
+    }
+    String written = parts.size() == 1 ? '"' + name.column() + '"' : String.join(".", parts);
+    throw new WinnowException(SqlState.UNDEFINED_COLUMN, "column " + written + " does not exist");
+  }
+
+  /** Those of the table that is written before a column or a star. */
+  List<Names.Column> columnsOf(Term written, List<String> table) {
+    Names.Range range = scope.table(table);
+    block.statement().noteQualified(written, range);
+    return range.columns();
   }
 
   /** Its rows would be made also where its branch is not taken. */

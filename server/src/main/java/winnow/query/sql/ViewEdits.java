@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -42,11 +43,16 @@ final class ViewEdits {
    *
    * @param ends those of all its tokens
    * @param addsColumns whether the edits may name columns that the text does not
+   * @param aliases by schema and name, what the tables that have changed are now called
    */
   static List<Edit> of(
-      Schemas schemas, View view, NavigableSet<Integer> ends, boolean addsColumns) {
+      Schemas schemas,
+      View view,
+      NavigableSet<Integer> ends,
+      boolean addsColumns,
+      Map<List<String>, String> aliases) {
     try {
-      return find(schemas, view, ends, addsColumns);
+      return find(schemas, view, ends, addsColumns, aliases);
     } catch (WinnowException failure) {
       if (!FAULTS_OF_TEXT.contains(failure.state().code().substring(0, 2))) {
         throw failure;
@@ -56,7 +62,11 @@ final class ViewEdits {
   }
 
   private static List<Edit> find(
-      Schemas schemas, View view, NavigableSet<Integer> ends, boolean addsColumns) {
+      Schemas schemas,
+      View view,
+      NavigableSet<Integer> ends,
+      boolean addsColumns,
+      Map<List<String>, String> aliases) {
     List<Token> tokens = new ArrayList<>();
     QueryParser parser = new QueryParser(new Tokens(view.sql(), tokens::add));
     QuerySyntax query = parser.statement();
@@ -72,6 +82,19 @@ final class ViewEdits {
                 : withOffsets(token, ZoneId.of(view.zone())));
       }
     }
+    statement
+        .qualified()
+        .forEach(
+            (column, table) -> {
+              Sql written = parser.qualifierOf(column);
+              String alias =
+                  table.schema() == null
+                      ? null
+                      : aliases.get(List.of(table.schema(), table.name()));
+              if (written != null && alias != null && !isNamed(written, alias)) {
+                edits.add(new Edit(written.from(), written.to(), alias));
+              }
+            });
     if (!addsColumns) {
       return edits;
     }
@@ -81,9 +104,17 @@ final class ViewEdits {
             (select, columns) -> {
               int end = Objects.requireNonNull(ends.floor(parser.afterGrouping(select)));
               edits.add(
-                  new Edit(end, end, columns.stream().map(ViewEdits::item).collect(joining())));
+                  new Edit(
+                      end,
+                      end,
+                      columns.stream().map(column -> item(column, aliases)).collect(joining())));
             });
     return edits;
+  }
+
+  private static boolean isNamed(Sql qualifier, String alias) {
+    Tokens in = new Tokens(qualifier.toString());
+    return Identifiers.quote(in.take().text()).equals(alias) && !in.sees(".");
   }
 
   private static boolean dependsOnZone(String constant) {
@@ -125,7 +156,11 @@ final class ViewEdits {
         .string(ValueReader.parse(Type.TIMESTAMPTZ, readIn, constant), 0);
   }
 
-  private static String item(List<String> column) {
-    return column.stream().map(Identifiers::quote).collect(joining(".", ", ", ""));
+  private static String item(List<String> column, Map<List<String>, String> aliases) {
+    String table = column.getFirst();
+    return ", %s.%s"
+        .formatted(
+            aliases.getOrDefault(List.of("public", table), Identifiers.quote(table)),
+            Identifiers.quote(column.getLast()));
   }
 }

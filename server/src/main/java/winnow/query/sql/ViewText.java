@@ -43,6 +43,9 @@ public final class ViewText {
   /** All names and keywords in the text. */
   private final Set<String> words = new HashSet<>();
 
+  /** The names of tables that stand between a schema and a column. */
+  private final Set<String> betweenDots = new HashSet<>();
+
   /** Whether the text may use columns without naming them. */
   private boolean starred;
 
@@ -57,6 +60,9 @@ public final class ViewText {
       Token token = in.take();
       if (token.isName()) {
         words.add(token.text());
+      }
+      if (token.is(".") && in.peek(1).is(".")) {
+        betweenDots.add(in.peek().text());
       }
       starred |= (token.is("*") && !opened) || token.is("table") || token.is("natural");
       opened = token.is("(");
@@ -76,8 +82,9 @@ public final class ViewText {
     QuerySyntax query = parser.statement();
     boolean seesSources =
         view.sources().stream().allMatch(name -> Relations.fields(catalog, name) != null);
-    List<Edit> edits = new ArrayList<>(ViewEdits.of(whole, view, ends, seesSources));
-    edits.addAll(tableEdits(parser.mentions()));
+    Map<List<String>, String> aliases = new HashMap<>();
+    List<Edit> edits = tableEdits(parser.mentions(), aliases);
+    edits.addAll(ViewEdits.of(whole, view, ends, seesSources, aliases));
     edits.sort(Comparator.comparingInt(Edit::from));
     byte[] written = Sql.of(view.sql()).bytes();
     StringBuilder text = new StringBuilder();
@@ -101,58 +108,26 @@ public final class ViewText {
   }
 
   /**
-   * Replaces the tables that have changed. Their names become aliases, so {@code public.t.a}
-   * becomes {@code t.a}, or {@code "public.t".a} where only its schema tells two tables apart.
+   * Replaces the tables that have changed, and notes the aliases that their names become. That is
+   * {@code "public.t"} where a schema may be all that tells a table from another.
    */
-  private List<Edit> tableEdits(List<Mention> mentions) {
-    List<List<Token>> paths = pathsWithSchemas();
+  private List<Edit> tableEdits(List<Mention> mentions, Map<List<String>, String> aliases) {
     List<Edit> edits = new ArrayList<>();
-    Map<List<String>, String> aliases = new HashMap<>();
     for (Mention mention : mentions) {
       List<String> table = List.of(schemaOf(mention), mention.name());
-      boolean contested =
-          paths.stream().anyMatch(path -> path.getLast().text().equals(mention.name()))
-              && mentions.stream().anyMatch(other -> sharesOnlyItsName(mention, other));
-      String alias = quote(contested ? String.join(".", table) : mention.name());
+      String alias =
+          quote(betweenDots.contains(mention.name()) ? String.join(".", table) : mention.name());
       String other = inPlaceOf(mention, alias);
       if (other != null) {
         edits.add(new Edit(mention.from(), mention.to(), other));
         aliases.put(table, alias);
       }
     }
-    for (List<Token> path : paths) {
-      String alias = aliases.get(path.stream().skip(path.size() - 2).map(Token::text).toList());
-      if (alias != null) {
-        edits.add(new Edit(path.getFirst().written().from(), path.getLast().written().to(), alias));
-      }
-    }
     return edits;
-  }
-
-  private static boolean sharesOnlyItsName(Mention one, Mention other) {
-    return one.name().equals(other.name())
-        && !schemaOf(one).equals(schemaOf(other))
-        && one.form() == Mention.Form.BARE
-        && other.form() == Mention.Form.BARE;
   }
 
   private static String schemaOf(Mention mention) {
     return mention.schema() == null ? PUBLIC : mention.schema();
-  }
-
-  /** What stands before each column that is written with a schema. */
-  private List<List<Token>> pathsWithSchemas() {
-    List<List<Token>> paths = new ArrayList<>();
-    for (Tokens in = new Tokens(view.sql()); in.peek().sort() != Token.Sort.END; ) {
-      List<Token> path = new ArrayList<>(List.of(in.take()));
-      while (in.accept(".")) {
-        path.add(in.take());
-      }
-      if (path.size() > 2) {
-        paths.add(path.subList(0, path.size() - 1));
-      }
-    }
-    return paths;
   }
 
   /** Null if the mention may stay. */

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
@@ -81,6 +83,7 @@ public final class Subqueries {
   public Expr scalar(Rel subquery, Expr value, List<Expr> guard) {
     if (subquery instanceof Rel.Aggregate total
         && total.keys().isEmpty()
+        && !Typing.isVolatile(value)
         && !total.yielded().intersects(rel.yielded())) {
       addRow(subquery, guard);
       return value;
@@ -88,8 +91,36 @@ public final class Subqueries {
     if (subquery.equals(Rel.unit()) && !Typing.isVolatile(value)) {
       return value;
     }
-    List<Expr> found = totals(subquery, guard, Typing.aggregate("count"), Typing.onlyValue(value));
+    Rel rows =
+        subquery.free().isEmpty() ? tiedTo(outerColumn(value, subquery), subquery) : subquery;
+    List<Expr> found = totals(rows, guard, Typing.aggregate("count"), Typing.onlyValue(value));
     return Typing.call("single_row", found);
+  }
+
+  private static @Nullable Expr outerColumn(Expr value, Rel subquery) {
+    if (value instanceof Expr.Ref) {
+      return Exprs.readsAny(value, subquery.yielded()) ? null : value;
+    }
+    return value.operands().stream()
+        .map(operand -> outerColumn(operand, subquery))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Makes a random order be drawn for each outer row, although only the value reads that row. */
+  private static Rel tiedTo(@Nullable Expr outer, Rel rows) {
+    boolean passesOn =
+        rows instanceof Rel.Limit || rows instanceof Rel.Sort || rows instanceof Rel.Extend;
+    if (outer == null || !passesOn || !Facts.isVolatile(rows)) {
+      return rows;
+    }
+    return rows.map(
+        input ->
+            Facts.isVolatile(input)
+                ? tiedTo(outer, input)
+                : new Rel.Filter(input, Exprs.same(outer, outer)),
+        expr -> expr);
   }
 
   public Expr exists(Rel subquery, List<Expr> guard) {

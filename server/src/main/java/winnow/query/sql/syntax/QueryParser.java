@@ -20,6 +20,7 @@ public final class QueryParser {
   private final TermParser terms;
   private final List<Mention> mentions = new ArrayList<>();
   private final IdentityHashMap<QuerySyntax.Select, Integer> groupingEnds = new IdentityHashMap<>();
+  private final IdentityHashMap<Term, Sql> qualifiers = new IdentityHashMap<>();
   private final Map<Integer, Integer> typeStarts = new HashMap<>();
 
   /** The bytes {@code [from, to)} of the text, which name a table or view. */
@@ -62,6 +63,17 @@ public final class QueryParser {
     Sql written = string.written();
     Integer from = typeStarts.get(written.from());
     return from == null ? null : new Sql(written.bytes(), from, written.from());
+  }
+
+  /** What stands before the last dot of a column or a star; null if it has read no such term. */
+  public @Nullable Sql qualifierOf(Term column) {
+    return qualifiers.get(column);
+  }
+
+  Term qualified(Term column, Token first, Token lastDot) {
+    Sql start = first.written();
+    qualifiers.put(column, new Sql(start.bytes(), start.from(), lastDot.written().from()));
+    return column;
   }
 
   void noteTyped(Token firstOfType, Token string) {

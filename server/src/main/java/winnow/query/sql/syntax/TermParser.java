@@ -338,13 +338,19 @@ final class TermParser {
     }
     boolean function = in.peek(1).is("(") && Identifiers.mayNameFunction(first.text());
     List<String> parts = new ArrayList<>(List.of(function ? in.label() : in.name()));
-    while (in.accept(".")) {
+    Token dot = null;
+    while (in.sees(".")) {
+      dot = in.take();
       if (in.accept("*")) {
-        return new Term.Star(parts);
+        return queries.qualified(new Term.Star(parts), first, dot);
       }
       parts.add(in.label());
     }
-    return in.sees("(") ? calls.call(parts) : indirection(new Term.Name(parts));
+    if (in.sees("(")) {
+      return calls.call(parts);
+    }
+    Term name = new Term.Name(parts);
+    return indirection(dot == null ? name : queries.qualified(name, first, dot));
   }
 
   private Term array() {
