@@ -6,4 +6,8 @@
 
 **Cause.** The separator, like `format`'s first argument, was not made text. `SIMILAR TO` had no form for `char`, as `LIKE` and `~` have.
 
-**Fix.** Both are as in PostgreSQL. **Test.** `PaddedTextTest`. **Cost.** None.
+**Fix.** Both are as in PostgreSQL.
+
+**A bug of this fix**, found by `OracleTest` and by the tester of the executor (a model). Arrays wrote a `char` by passing it as a separator, and so lost its blanks. They now make that call without binding it.
+
+**Test.** `PaddedTextTest`. **Cost.** None.

@@ -10,6 +10,7 @@
 | `SELECT random(), random() ... ORDER BY 1, 2` had equal columns | Keys find their outputs by equality | A repeated random output is made unequal to the first |
 | `(SELECT id + outer.x ... ORDER BY random() LIMIT 1)` drew one row for all | Only the value read the outer row | The sort is tied to it |
 | `(random(), 0) <= (1, 9)` could be false | The first field is compared twice | Refused with `0A000` |
+| `time::date = constant` kept too many rows, if the time was random (found by the tester of the executor, a model) | It became two comparisons | It stays one |
 
 **A wrong guess.** A test expected what PostgreSQL gives for two random outputs that are sorted by the second only. There they are equal, so the test compares only the sorted one.
 

@@ -105,6 +105,8 @@ class RepeatedExpressionsTest {
             + " ntile(2) OVER w half FROM many WINDOW w AS (ORDER BY random())) s",
         "SELECT bool_and(n = r) FROM (SELECT row_number() OVER w n, rank() OVER w r FROM many"
             + " WINDOW w AS (ORDER BY (SELECT random() + id - id))) s",
+        "SELECT count(*) BETWEEN 32000 AND 35000 FROM many, generate_series(1, 100) n WHERE"
+            + " (timestamp '2026-01-01' + (random() + 0 * id * n) * interval '3 days')::date = '2026-01-02'",
         "SELECT p[1] = p[2] FROM (SELECT percentile_disc(ARRAY[0.5, 0.5])"
             + " WITHIN GROUP (ORDER BY random()) p FROM many) s",
         "SELECT count(*) > 0 FROM (SELECT (SELECT random() + qty), (SELECT random() + qty) FROM t"

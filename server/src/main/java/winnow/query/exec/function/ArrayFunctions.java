@@ -189,9 +189,11 @@ public final class ArrayFunctions {
       throw FunctionErrors.unsupported("an array of arrays");
     }
     // As a separator a value is written as for output, which a cast of these kinds is not.
+    // The call is made as it is, since binding it would trim a char.
     Expr text =
         value.type().kind() == Kind.BOOL || value.type().kind() == Kind.CHAR
-            ? Calls.of("concat_ws", value, Expr.Literal.of(""), Expr.Literal.of(""))
+            ? new Expr.Call(
+                "concat_ws", List.of(value, Expr.Literal.of(""), Expr.Literal.of("")), Type.TEXT)
             : Coercions.toKind(value, Kind.TEXT);
     return Calls.of(
         "coalesce",

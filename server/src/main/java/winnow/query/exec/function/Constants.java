@@ -121,6 +121,7 @@ public final class Constants {
       if (left instanceof Expr.Cast cast
           && cast.type().kind() == Kind.DATE
           && isEvenTime(cast.operand().type())
+          && !SessionFunctions.isVolatile(cast)
           && literal.value() instanceof Datum.Word(long day)
           && day > Times.MIN_DAY
           && day < Times.MAX_MICROS / Times.MICROS_PER_DAY - 2) {
