@@ -14,6 +14,7 @@ import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpilledParts;
 import winnow.query.exec.vector.HeldVectors;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
@@ -145,7 +146,9 @@ final class HashJoin {
 
   private Batches inPasses(Batches left, Batches right, HeldVectors held, Reservation memory) {
     RowSpool lefts = new RowSpool(Expr.types(leftColumns), scratch);
-    Streams.drain(left, lefts::add);
+    // A scan may reuse a batch's arrays for the next, so these are copies.
+    Streams.drain(
+        left, batch -> lefts.add(batch.gather(Vectors.ascending(batch.rows()), batch.rows())));
     BitSet matchedLeft = new BitSet();
     AtomicBoolean ended = new AtomicBoolean();
     return Streams.closing(
