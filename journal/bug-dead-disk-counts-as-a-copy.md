@@ -10,6 +10,9 @@ although two intact folders had them. The same went for files that had just been
 **Fix.** Before it answers, a holder writes, syncs and reads a small file, and lists its folders. If that fails, it shows nothing. A disk that only lacks space has to sync
 its folder instead, since replacing a node is how a full cluster gets room. The result holds for a second, because a waiting replacement asks several times in one.
 
+That fix missed volumes, as its tester (a model) found: with one removed, both other holders were retired and its rows could not be read. A lot now counts only if its volumes are there.
+Test: `aLotWhoseVolumeHasJustGoneIsNoCopy`.
+
 **Not chosen.** Reading a little of each file: the page cache answers for a dead disk, and a cold disk would take too long.
 
 **Tests.** `RetirementTest.aHolderWhoseDiskHasDiedUnnoticedIsNoCopy`, `aFileThatHasJustGoneIsNoCopy` and `aHolderWhoseDiskIsFullIsACopy`.

@@ -3,11 +3,14 @@ package winnow.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import winnow.KnownBug;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
@@ -150,6 +153,32 @@ class RetirementTest {
     leaver.start();
     rig.settleAndCheck();
     assertThat(rig.repair(older).lostTables()).isEmpty();
+  }
+
+  @Test
+  void aLotWhoseVolumeHasJustGoneIsNoCopy() {
+    fill(Form.ARCHIVED);
+    leaver.kill();
+    List.of(older, other).forEach(node -> node.host().disk().delete(firstVolume(node)));
+
+    assertRefused(retire());
+  }
+
+  @Test
+  void rowsCountAsLostIfNoHolderHasTheirVolume() {
+    fill(Form.ARCHIVED);
+    String path = firstVolume(older);
+    rig.world.nodes().forEach(SimNode::kill);
+    List.of(older, other, leaver).forEach(node -> node.disk().lose(path));
+    rig.world.nodes().forEach(SimNode::start);
+    rig.world.runFor(120_000);
+
+    KnownBug.shows(
+        "no alarm", () -> assertThat(rig.repair(older).lostTables()).as("no alarm").isNotEmpty());
+  }
+
+  private static String firstVolume(SimNode node) {
+    return "volumes/" + Collections.min(node.host().disk().list("volumes"));
   }
 
   /** Returns the path of the oldest extent. */

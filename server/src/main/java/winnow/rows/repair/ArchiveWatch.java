@@ -113,7 +113,9 @@ final class ArchiveWatch {
         && holds(state, new LotId(lot))
         && !checking
         && !unchecked.containsKey(lot.table())
-        && !lacks(lot);
+        && !lacks(lot)
+        && state.extents().archiveOf(lot.table()).volumes().stream()
+            .allMatch(volume -> volume.lot() != lot.extent() || volumeShelf.hasSound(volume));
   }
 
   void noteLacking(Holding lot) {
