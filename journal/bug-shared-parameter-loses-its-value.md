@@ -13,7 +13,8 @@ the statement is refused with `42P08`, as PostgreSQL refuses all of these.
 **A bug of this fix**, found by the tester of the last fixes (a model). It did so also where the first use had a cast, which in PostgreSQL gives the parameter its type. `($1::timestamptz, $1::date)` then stored another day.
 Only a bare first use counts now.
 
-**Left as it is.** In a query, a cast of a parameter gives it its one type. So `SELECT $1, $1::date` has two dates, as `SELECT $1::date, $1` has in PostgreSQL.
+**Left as it is.** In a query, a cast of a parameter gives it its one type. So `SELECT $1::date, $1` has two dates, as in PostgreSQL.
+For the other order, and for expressions that want text, see [the later fix](bug-parameter-cut-short-by-another-use.md).
 
 **Test.** `SharedParametersTest`.
 

@@ -126,6 +126,6 @@ class ArrayParametersTest {
       insert.setArray(1, db.createArrayOf("numeric", new Object[] {"1.5"}));
       insert.execute();
     }
-    assertThat(rows(db, "SELECT list FROM lists")).containsExactly("{\"1.5\"}");
+    assertThat(rows(db, "SELECT list FROM lists")).containsExactly("{1.5}");
   }
 }

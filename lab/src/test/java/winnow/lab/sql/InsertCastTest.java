@@ -265,6 +265,50 @@ class InsertCastTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"unnest(?::date[])", "(?::date[])[1]"})
+  void anArrayParametersDatesAreReadExactlyForAKey(String key) throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k date PRIMARY KEY)");
+    try (PreparedStatement insert = db.prepareStatement("INSERT INTO t SELECT " + key)) {
+      insert.setObject(1, "{2026-01-01 10:00}", Types.OTHER);
+      refused("22000", insert::execute);
+      insert.setObject(1, "{2026-01-01 00:00}", Types.OTHER);
+      assertThat(insert.executeUpdate()).isOne();
+    }
+  }
+
+  @Test
+  void onlyACastDropsAConstantsTimeOfDayForAKey() throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k date PRIMARY KEY)");
+    String time = "'2026-01-01 10:00'";
+    for (String key :
+        List.of(
+            "coalesce(NULL::date, @)",
+            "CASE WHEN false THEN current_date ELSE @ END",
+            "current_date UNION ALL SELECT @")) {
+      refused("22000", db, "INSERT INTO t SELECT " + key.replace("@", time));
+    }
+    for (String key :
+        List.of("@::date", "@::text::date", "date(@)", "s::date FROM (SELECT @ s) x")) {
+      execute(db, "INSERT INTO t SELECT " + key.replace("@", time));
+    }
+    assertThat(rows(db, "TABLE t")).containsExactly("2026-01-01");
+  }
+
+  @Test
+  void anArrayIsOneTextKeyHoweverItIsSent() throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k text PRIMARY KEY)");
+    try (PreparedStatement insert = db.prepareStatement("INSERT INTO t VALUES (?)")) {
+      insert.setObject(1, new int[] {1, 2});
+      insert.execute();
+      insert.setArray(1, db.createArrayOf("int4", new Object[] {"1", "02"}));
+      insert.execute();
+      insert.setObject(1, "{1,2}", Types.OTHER);
+      insert.execute();
+    }
+    assertThat(rows(db, "TABLE t")).containsExactly("{1,2}");
+  }
+
   @Test
   void aTextKeyMayBeMadeOfACoarsePartOfATime() throws SQLException {
     execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k text PRIMARY KEY)");

@@ -1,13 +1,19 @@
 package winnow.door.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Suppliers;
 import java.time.ZoneId;
+import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ArrayText;
 import winnow.base.value.ValueReader;
+import winnow.base.value.ValueWriter;
 import winnow.query.exec.Typing;
 import winnow.query.exec.function.ColumnCast;
 
@@ -20,6 +26,10 @@ import winnow.query.exec.function.ColumnCast;
 record CellReaders(Type target, boolean key, ZoneId zone) {
   /** For values that were sent as the source type, and are perhaps cast to another on the way. */
   ValueReader of(Type source, boolean binary, @Nullable Type cast) {
+    Type element = source.element();
+    if (element != null && target.kind().isText() && (cast == null || cast.kind().isText())) {
+      return respelling(element, of(Type.TEXT, false, cast));
+    }
     if (cast == null || cast.equals(source)) {
       return of(source, binary);
     }
@@ -44,6 +54,43 @@ record CellReaders(Type target, boolean key, ZoneId zone) {
       }
     }
     return converting(plain(source, binary), source);
+  }
+
+  /** An array has one text, however a driver has quoted or spelled its elements. */
+  private ValueReader respelling(Type element, ValueReader text) {
+    ValueReader reader = reader(element, false, key && !element.kind().isFloat(), zone);
+    ValueWriter writer = ValueWriter.text(element, zone);
+    return (bytes, from, to, into) -> {
+      String array = respelled(bytes, from, to, element, reader, writer);
+      if (array == null) {
+        text.read(bytes, from, to, into);
+      } else {
+        text.read(array, into);
+      }
+    };
+  }
+
+  /** Null if it cannot be read with nothing lost, as one of several dimensions cannot. */
+  private static @Nullable String respelled(
+      byte[] bytes, int from, int to, Type element, ValueReader reader, ValueWriter writer) {
+    StringJoiner array = new StringJoiner(",", "{", "}");
+    try {
+      // Refuses bytes that are no UTF-8, which decoding would replace.
+      ValueReader.binary(Type.TEXT).read(bytes, from, to, new ColumnBuilder(Type.TEXT.form(), 1));
+      for (String sent : ArrayText.elements(new String(bytes, from, to - from, UTF_8))) {
+        ColumnBuilder value = new ColumnBuilder(element.form(), 1);
+        if (sent != null) {
+          reader.read(sent, value);
+        }
+        array.add(ArrayText.quote(sent == null ? null : writer.string(value.build(), 0)));
+      }
+    } catch (WinnowException unreadable) {
+      if (unreadable.state().code().matches("22...|0A000")) {
+        return null;
+      }
+      throw unreadable;
+    }
+    return array.toString();
   }
 
   /** Drivers name a value's bare type. Digits after it are the user's wish to round. */

@@ -4,6 +4,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -44,6 +45,11 @@ public final class SessionQuery {
 
   List<Type> parameters() {
     return plan.parameters();
+  }
+
+  /** Known once it has run to fill keys. */
+  Map<Integer, Integer> bareParameters() {
+    return plan.bareParameters();
   }
 
   /** The tables and views that it names. */

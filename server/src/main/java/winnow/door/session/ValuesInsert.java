@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
@@ -46,6 +47,7 @@ final class ValuesInsert {
   private final List<List<Cell>> kept = new ArrayList<>();
 
   private final List<Type> parameters;
+  private final Map<Cell.Expression, List<InsertParameters.Doubt>> doubts;
   private final Map<Cell, SessionQuery> queries = new HashMap<>();
   private final Supplier<Boolean> hasSubquery;
   private Target target;
@@ -70,14 +72,15 @@ final class ValuesInsert {
         keep(row);
       }
     }
-    parameters =
+    InsertParameters typing =
         new InsertParameters(
-                target,
-                declared,
-                insert.parameters(),
-                (expression, known) ->
-                    new SessionQuery(node, session, expression.query(), known).parameters())
-            .of(kept);
+            target,
+            declared,
+            insert.parameters(),
+            (expression, known) ->
+                new SessionQuery(node, session, expression.query(), known).parameters());
+    parameters = typing.of(kept);
+    doubts = typing.doubts();
   }
 
   List<Type> parameters() {
@@ -248,20 +251,58 @@ final class ValuesInsert {
 
   private long evaluate(
       Cell.Expression expression, List<Argument> arguments, int column, ColumnBuilder into) {
-    SessionQuery query = query(expression);
-    query.fillKeys(_ -> target.isKey(column));
     List<Argument> used = expression.parameters().stream().map(arguments::get).toList();
-    try (Batches rows = query.run(used)) {
-      Batch value = Objects.requireNonNull(rows.next());
-      Type source = query.fields().getFirst().type();
-      if (!value.column(0).isNull(0)) {
-        into.add(
-            new ColumnCast(source, target.field(column).type(), target.isKey(column), zone)
-                .apply(value.column(0)),
-            0);
-      }
-      return value.sizeBytes();
+    Column value = valueOf(query(expression), used, column);
+    for (InsertParameters.Doubt doubt : doubts.getOrDefault(expression, List.of())) {
+      refuseLoss(expression, doubt, used, column, value);
     }
+    if (!value.isNull(0)) {
+      into.add(value, 0);
+    }
+    return Batch.of(value).sizeBytes();
+  }
+
+  private Column valueOf(SessionQuery query, List<Argument> used, int column) {
+    query.fillKeys(_ -> target.isKey(column));
+    try (Batches rows = query.run(used)) {
+      Column value = Objects.requireNonNull(rows.next()).column(0);
+      Type source = query.fields().getFirst().type();
+      return value.isNull(0)
+          ? value
+          : new ColumnCast(source, target.field(column).type(), target.isKey(column), zone)
+              .apply(value);
+    }
+  }
+
+  /** Refuses a value that would be another if the expression had got all that was sent. */
+  private void refuseLoss(
+      Cell.Expression expression,
+      InsertParameters.Doubt doubt,
+      List<Argument> used,
+      int column,
+      Column value) {
+    int index = expression.parameters().get(doubt.place());
+    SentText sent = SentText.of(used.get(doubt.place()), zone);
+    if (sent == null || sent.printsBackAs(parameters.get(index))) {
+      return;
+    }
+    List<@Nullable Type> types = typesOf(expression);
+    types.set(doubt.place(), doubt.wider());
+    SessionQuery whole;
+    try {
+      whole = new SessionQuery(node, session, expression.query(), types);
+    } catch (WinnowException makesSenseOnlyWithTheColumnsType) {
+      return;
+    }
+    if (!sent.areSame(target.field(column).type(), value, valueOf(whole, used, column))) {
+      throw InsertParameters.inconsistent(index);
+    }
+  }
+
+  private List<@Nullable Type> typesOf(Cell.Expression expression) {
+    List<@Nullable Type> types = new ArrayList<>();
+    expression.parameters().forEach(index -> types.add(parameters.get(index)));
+    return types;
   }
 
   private SessionQuery query(Cell.Expression expression) {
@@ -269,11 +310,6 @@ final class ValuesInsert {
       queries.clear();
     }
     return queries.computeIfAbsent(
-        expression,
-        cell -> {
-          List<@Nullable Type> declared = new ArrayList<>();
-          expression.parameters().forEach(index -> declared.add(parameters.get(index)));
-          return new SessionQuery(node, session, expression.query(), declared);
-        });
+        expression, _ -> new SessionQuery(node, session, expression.query(), typesOf(expression)));
   }
 }

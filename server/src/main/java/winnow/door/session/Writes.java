@@ -117,6 +117,25 @@ final class Writes {
     return count[0];
   }
 
+  /** A parameter has one type, so a later use may decide what is left of it for a column. */
+  private void refuseChangedParameters(
+      SessionQuery query, List<Argument> arguments, Target target) {
+    query
+        .bareParameters()
+        .forEach(
+            (column, index) -> {
+              SentText sent = SentText.of(arguments.get(index), session.variables().zone());
+              Type given = query.parameters().get(index);
+              Type filled = target.field(column).type();
+              if (sent != null
+                  && !given.kind().isText()
+                  && given.kind() != filled.kind()
+                  && sent.isChangedBy(given, filled)) {
+                throw InsertParameters.inconsistent(index);
+              }
+            });
+  }
+
   private long insertSelected(
       Statement.Insert insert, SessionQuery query, List<Argument> arguments) {
     Target target = target(session, insert);
@@ -127,6 +146,7 @@ final class Writes {
     }
     query.fillKeys(target::isKey);
     try (Batches selected = query.run(arguments)) {
+      refuseChangedParameters(query, arguments, target);
       return load(
           target.table(),
           new SelectedRows(selected, query.fields(), target, session.variables().zone()));

@@ -86,6 +86,7 @@ public final class Queries implements QueryEngine {
       Text text,
       List<Type> parameters,
       Set<Integer> exactParameters,
+      Map<Integer, Integer> bareParameters,
       List<Field> fields,
       boolean needsWatermark,
       boolean showsWatermark,
@@ -195,6 +196,7 @@ public final class Queries implements QueryEngine {
             text,
             planned.parameters(),
             planned.exactParameters(),
+            planned.bareParameters(),
             planned.fields().stream().map(fields::intern).toList(),
             !planned.relations().isEmpty()
                 || Plans.has(plan, Queries::readsLedger)

@@ -30,6 +30,14 @@ public interface QueryEngine {
       return Set.of();
     }
 
+    /**
+     * If it fills keys, the indexes of the parameters that are outputs before anything gives them a
+     * type, by their places.
+     */
+    default Map<Integer, Integer> bareParameters() {
+      return Map.of();
+    }
+
     List<Field> fields();
 
     /** The catalog it was planned for. Prepare it again when that has changed. */

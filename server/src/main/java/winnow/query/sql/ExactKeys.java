@@ -18,6 +18,7 @@ import winnow.base.value.Times;
 import winnow.query.exec.Typing;
 import winnow.query.exec.aggregate.Aggregates;
 import winnow.query.exec.function.ArrayCasts;
+import winnow.query.exec.function.Coercions;
 import winnow.query.exec.function.ExactSeconds;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Datum;
@@ -176,7 +177,7 @@ final class ExactKeys {
         }
         yield parameter;
       }
-      case Expr.Cast cast when kind == Kind.DATE -> cast;
+      case Expr.Cast cast when kind == Kind.DATE -> exactDate(cast, below);
       case Expr.Cast cast when hasSeconds(kind) && cast.operand().type().kind().isText() ->
           Typing.exactly(new Expr.Cast(exact(cast.operand(), below), cast.type()));
       // The exact reader refuses a local time that the clocks show twice or never.
@@ -185,6 +186,21 @@ final class ExactKeys {
       case Expr.Call call -> roundsOnPurpose(call) ? call : exactly(call, below);
       default -> value.mapOperands(operand -> exact(operand, below));
     };
+  }
+
+  /** Of the casts to date, only those that the query has written drop a time on purpose. */
+  private Expr exactDate(Expr.Cast cast, BitSet below) {
+    return switch (cast.operand()) {
+      case Expr.Literal text when text.type().equals(Coercions.UNCUT_DATE) -> Typing.exactly(cast);
+      case Expr.Call element
+          when element.function().equals("array element") && readsDates(element) ->
+          new Expr.Cast(exact(element, below), cast.type());
+      default -> cast;
+    };
+  }
+
+  private static boolean readsDates(Expr.Call element) {
+    return Type.DATE.equals(element.arguments().getFirst().type().element());
   }
 
   private static boolean hasSeconds(Kind kind) {

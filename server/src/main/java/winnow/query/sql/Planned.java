@@ -1,6 +1,7 @@
 package winnow.query.sql;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
@@ -12,6 +13,8 @@ import winnow.query.plan.Plan;
  * @param fields the columns that the client gets: under EXPLAIN, one of text
  * @param parameters the types of $1, $2 and so on
  * @param exactParameters the indexes of those that reach a key
+ * @param bareParameters the indexes of those that are outputs before anything gives them a type, by
+ *     their places
  * @param relations the tables and views that its user must have the right to read
  * @param reached those, and all that its views read
  * @param viewsMayFail whether an error could come from a view's own expression
@@ -21,6 +24,7 @@ public record Planned(
     List<Field> fields,
     List<Type> parameters,
     Set<Integer> exactParameters,
+    Map<Integer, Integer> bareParameters,
     Explain explain,
     Set<String> relations,
     Set<String> reached,

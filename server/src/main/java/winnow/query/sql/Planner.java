@@ -1,7 +1,9 @@
 package winnow.query.sql;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -15,6 +17,7 @@ import winnow.query.sql.rel.PushDown;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;
+import winnow.query.sql.syntax.Term;
 import winnow.query.sql.syntax.Tokens;
 
 /**
@@ -56,7 +59,12 @@ public final class Planner {
     QuerySyntax query = new QueryParser(in).statement();
     BindingContext statement = new BindingContext(schemas, declared, forOutsider);
     Bound bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
+    Map<Integer, Integer> bare = Map.of();
     if (statement.parameters().wereInferred()) {
+      bare =
+          keys.isEmpty()
+              ? bare
+              : bareParameters(query, new BindingContext(schemas, declared, forOutsider));
       // A parameter has one type, so uses that came before the deciding one are bound again.
       statement =
           new BindingContext(schemas, new ArrayList<>(statement.parameters().types()), forOutsider);
@@ -76,11 +84,48 @@ public final class Planner {
         explain == Explain.NONE ? List.copyOf(fields) : EXPLAIN_FIELDS,
         statement.parameters().types(),
         exact.parameters(),
+        bare,
         explain,
         // The counts and keys of a run tell of rows that a view leaves out.
         statement.relations(explain == Explain.ANALYZE),
         statement.relations(true),
         statement.viewsMayFail());
+  }
+
+  /** PostgreSQL reads a select list before its WHERE clause, so that is left out. */
+  private static Map<Integer, Integer> bareParameters(QuerySyntax query, BindingContext statement) {
+    if (query.body() instanceof QuerySyntax.Nested nested && query.with().isEmpty()) {
+      return bareParameters(nested.query(), statement);
+    }
+    if (!(query.body() instanceof QuerySyntax.Select select)
+        || select.items().stream().noneMatch(item -> item.term() instanceof Term.Parameter)) {
+      return Map.of();
+    }
+    QuerySyntax.Select list =
+        new QuerySyntax.Select(
+            select.distinctOn(),
+            select.items(),
+            select.from(),
+            null,
+            select.groupingSets(),
+            select.having(),
+            select.windows());
+    List<Expr> outputs;
+    try {
+      outputs =
+          new QueryBinder(statement)
+              .bind(new QuerySyntax(query.with(), list, List.of(), null, null, false), Scope.EMPTY)
+              .outputs();
+    } catch (WinnowException needsTheTypesFromItsCondition) {
+      return Map.of();
+    }
+    Map<Integer, Integer> bare = new HashMap<>();
+    for (int place = 0; place < outputs.size(); place++) {
+      if (outputs.get(place) instanceof Expr.UntypedParameter parameter) {
+        bare.put(place, parameter.index());
+      }
+    }
+    return Map.copyOf(bare);
   }
 
   private static Explain explain(Tokens in) {

@@ -138,8 +138,13 @@ final class RowFunctions {
       throw Tokens.unsupported("unnest of anything but one array");
     }
     Bound texts = expand(input, "unnest", List.of(Typing.cast(arguments.getFirst(), Type.TEXT)));
-    return new Bound(
-        texts.rel(), List.of(Typing.cast(texts.outputs().getFirst(), element)), texts.names());
+    Expr text = texts.outputs().getFirst();
+    // A key would take a cast to date for the query's own, and not look at how the array was read.
+    Expr value =
+        element.kind() == Kind.DATE
+            ? Typing.exactly(new Expr.Cast(text, element))
+            : Typing.cast(text, element);
+    return new Bound(texts.rel(), List.of(value), texts.names());
   }
 
   private List<Expr> split(String function, List<Expr> arguments) {

@@ -41,7 +41,14 @@ public final class Calls {
       case "nullif/2" -> nullIf(arguments);
       case "||/2" -> join(arguments);
 
-      case "date/1", "int2/1", "int4/1", "int8/1", "float4/1", "float8/1", "text/1" ->
+      // Unlike a quoted constant, a parameter gets the type that PostgreSQL's function prefers.
+      case "date/1" ->
+          Casts.explicit(
+              arguments.getFirst() instanceof Expr.UntypedParameter time
+                  ? Coercions.toKind(time, Kind.TIMESTAMPTZ)
+                  : arguments.getFirst(),
+              Type.DATE);
+      case "int2/1", "int4/1", "int8/1", "float4/1", "float8/1", "text/1" ->
           Casts.explicit(
               arguments.getFirst(), Type.of(Kind.valueOf(name.toUpperCase(Locale.ROOT))));
       case "quote_literal/1" ->

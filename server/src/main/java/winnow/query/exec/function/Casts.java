@@ -44,6 +44,9 @@ public final class Casts {
       // Unlike a quoted constant, which has this form without the step, a view does not fix it.
       return Coercions.toType(new Expr.Cast(value, Type.of(Kind.VARCHAR)), type);
     }
+    if (to == Kind.DATE) {
+      return Coercions.toKind(value, to);
+    }
     if (type.equals(Type.NUMERIC)) {
       // Dropping the modifiers leaves each value's scale as it was.
       Expr number = Coercions.toKind(value, to);

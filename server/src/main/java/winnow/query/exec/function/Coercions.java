@@ -20,6 +20,12 @@ public final class Coercions {
       List.of(Kind.INT2, Kind.INT4, Kind.INT8, Kind.NUMERIC, Kind.FLOAT4, Kind.FLOAT8);
   private static final List<Kind> TIMES = List.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
+  /**
+   * The type in which a quoted constant with a time of day waits to become a date that no cast has
+   * asked for. A key must see what that drops, and tells it by this type from a cast of a text.
+   */
+  public static final Type UNCUT_DATE = Type.of(Kind.CHAR);
+
   private Coercions() {}
 
   public static boolean isUntyped(Expr value) {
@@ -61,6 +67,12 @@ public final class Coercions {
       return array;
     }
     Expr typed = isUntyped(value) ? settle(value, Type.of(type.kind())) : value;
+    if (type.kind() == Kind.DATE
+        && value instanceof Expr.Untyped(String text)
+        && text != null
+        && !isWhole(type, text)) {
+      return new Expr.Cast(new Expr.Literal(Expr.Literal.of(text).value(), UNCUT_DATE), type);
+    }
     return typed.type().equals(type) ? typed : new Expr.Cast(typed, type);
   }
 
