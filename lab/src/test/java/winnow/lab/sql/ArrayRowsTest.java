@@ -9,6 +9,7 @@ import static winnow.lab.sql.Refusal.refused;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -16,10 +17,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 /** Arrays keep their elements and their order, beside the catalog and when a sort spills. */
 class ArrayRowsTest {
+  private static final String KEY = " FROM pg_constraint WHERE conrelid = 't'::regclass";
+  private static final String OPTIONS = " FROM pg_class WHERE oid = 't'::regclass";
+  private static final String AGGREGATED =
+      " FROM (SELECT array_agg(id * 400 ORDER BY id) n, array_agg(id ORDER BY id) FILTER (WHERE id < 3) m FROM catalog, t) z";
+
   private static ProcessCluster node;
   private static Connection db;
 
@@ -85,6 +92,53 @@ class ArrayRowsTest {
       })
   void eachRowsElementsKeepTheirOrder(String misplaced) throws SQLException {
     assertThat(number(db, "SELECT count(*) FROM wide " + misplaced)).isZero();
+  }
+
+  @Test
+  void theCatalogsArraysAreJoinedByElement() throws SQLException {
+    assertThat(rows(db, "SELECT array_to_string(reloptions, ',', '*') IS NULL" + OPTIONS))
+        .containsExactly("t");
+    assertThat(
+            rows(
+                db,
+                """
+                SELECT array_to_string(conkey, '+', '*'), array_to_string(indkey, '+')
+                FROM (SELECT '{1,NULL,3}' AS conkey, '2 1' AS indkey FROM catalog) z"""))
+        .containsExactly("1+*+3|2+1");
+  }
+
+  @Test
+  void anArrayOfIntegersIsNarrowedIfItsElementsFit() throws SQLException {
+    assertThat(rows(db, "SELECT m::int2[]" + AGGREGATED)).containsExactly("{1,2}");
+    refused("22003", db, "SELECT n::int2[]" + AGGREGATED);
+  }
+
+  @Test
+  void elementsFollowTheSubscriptsOfTheirOwnArray() throws SQLException {
+    String pairs = "SELECT generate_subscripts(n, 1) i, unnest(n) v" + AGGREGATED;
+    assertThat(rows(db, "SELECT count(*), sum((v = i * 400)::int) FROM (" + pairs + ") p"))
+        .containsExactly("100|100");
+    refused("0A000", db, "SELECT generate_subscripts(m, 1), unnest(n)" + AGGREGATED);
+  }
+
+  @Test
+  void someUsesOfArraysBesideTheCatalogAreRefused() {
+    for (String query :
+        List.of(
+            "SELECT unnest(conkey::int[]), generate_subscripts(conkey, 1)" + KEY,
+            "SELECT unnest(conkey::int[]), unnest(confkey::int[])" + KEY,
+            "SELECT unnest(n), generate_subscripts(n, 1)" + AGGREGATED,
+            "SELECT unnest(n), unnest(m)" + AGGREGATED)) {
+      KnownBug.shows("a set-returning function other than one", () -> rows(db, query));
+    }
+    KnownBug.shows(
+        "array_remove", () -> rows(db, "SELECT array_remove(reloptions::text[], 'a')" + OPTIONS));
+  }
+
+  @Test
+  void theFirstOfTheCatalogsArraysInASelectListCutsTheOthers() throws SQLException {
+    List<String> pairs = rows(db, "SELECT unnest(confkey), unnest(conkey)" + KEY);
+    KnownBug.shows("Expected size: 1 but was: 0", () -> assertThat(pairs).hasSize(1));
   }
 
   @Test

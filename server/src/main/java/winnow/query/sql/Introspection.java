@@ -149,7 +149,8 @@ record Introspection(TermBinder terms) {
 
   private static Expr converted(Expr array, Kind element) {
     Type from = array.type().element();
-    if (from != null && !from.kind().isText() && !element.isText()) {
+    boolean integers = from != null && from.kind().isInteger() && element.isInteger();
+    if (from != null && !integers && !from.kind().isText() && !element.isText()) {
       Expr lossless = ArrayCasts.lossless(array, element);
       if (lossless == null) {
         throw unsupported();
@@ -221,7 +222,11 @@ record Introspection(TermBinder terms) {
     Term first = call.arguments().getFirst();
     return switch (call.name()) {
       case "array_to_string" -> {
-        List<Expr> arguments = terms.bindAll(call.arguments());
+        List<Expr> arguments = new ArrayList<>(terms.bindAll(call.arguments()));
+        if (standsIn(arguments.getFirst())
+            && (arguments.size() == 3 || VECTOR_COLUMNS.contains(columnName(first)))) {
+          arguments.set(0, converted(apply("_braced", arguments.getFirst()), Kind.TEXT));
+        }
         yield new CallBinder(terms)
             .apply(standsIn(arguments.getFirst()) ? "_joined" : call.name(), arguments);
       }
@@ -230,7 +235,9 @@ record Introspection(TermBinder terms) {
         if (array != null && standsIn(array)) {
           yield number(apply("_element", array, place(array)));
         }
-        yield array == null || call.name().equals("unnest")
+        // Each subscript reads the whole array, so unnest uses them only to keep step with a call.
+        boolean follows = terms.clause().equals("SELECT") && terms.block().rowFunction() != null;
+        yield array == null || (call.name().equals("unnest") && !follows)
             ? null
             : Typing.call("subscript", List.of(array, place(array)));
       }
