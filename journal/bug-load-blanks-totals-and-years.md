@@ -7,7 +7,6 @@
 | A row whose `bytea` key was empty or blank, with no other value, was dropped. So was a sparse row with such a key above the header. | Only text keys counted as possibly real. | In quotes it is loaded. Without them, or above the header, it is refused. |
 | An empty `bytea` value that was padded with blanks stored them. Not released. | The fix that kept the blanks of plain text also kept padding. | Without quotes it is NULL, as in 0.4.0. PostgreSQL's text format, which has `\N`, keeps the blanks. |
 | `"",Total,1` and ` ,Total,1` were stored. | Only NULLs before the word were passed over. | They are refused. |
-| `,sum,2` was refused though `2` was its key. Not released. | Any such word after a NULL counted. | A row whose whole key follows the word is loaded. |
 | `Konto,2025,2024` was stored as a row, and so was `hash` above `\x41`. | A line that names no column was a row if its values fit. | Successive years above other values, and a word above hexadecimal, are refused. |
 | The titles `Details,,Values` and `31.01.2026,,` were refused, though they could not be rows. Not released. | Only the key's form was looked at, and loosely. | They are passed over if a word stands in a column of numbers or times, or a date in a key of numbers. |
 | An export whose names all hold a comma did not load if a row said `sum`, and lost a row of blanks. | Its header passed for that of a file that quotes everything. | Quotes that a name needs say nothing about the file. |
@@ -15,7 +14,8 @@
 
 **Right as they are.**
 
-- `,"sum","2"` under a header in quotes is refused if the word is in the key, since such a file writes its totals the same way. The message
+- `,sum,2` is refused though `2` may be its key. Loading it [stored totals](bug-load-totals-with-a-key.md). Quotes around the word load it.
+- `,"sum","2"` under a header in quotes is refused, since such a file writes its totals the same way. The message
   asked for quotes that were already there. It now says to take them off the header.
 - Kafka drops a byte order mark at the start of a CSV message. Producers on Windows write one unasked, and a resend without it must be the same key. Quotes keep it.
 - A repeated header is passed over among hexadecimal `bytea` values, where joined exports are far likelier than a row that spells the header.

@@ -76,13 +76,23 @@ public final class CopyWriter {
       out.putLong(0);
     } else if (options.header() != CopyOptions.Header.NONE) {
       int lineStart = out.size();
-      for (int column = 0; column < names.size(); column++) {
-        int start = out.size();
-        out.putText(names.get(column));
-        protect(start, false, out);
-        endValue(column, out);
-      }
+      writeNames(false, out);
       headerLine = Arrays.copyOfRange(out.array(), lineStart, out.size());
+      // Without quotes, a loader would take a space after each delimiter for padding.
+      if (forFile && names.stream().skip(1).allMatch(name -> name.startsWith(" "))) {
+        out.truncate(lineStart);
+        writeNames(true, out);
+      }
+    }
+  }
+
+  private void writeNames(boolean quotedAfterFirst, ByteSink out) {
+    for (int column = 0; column < names.size(); column++) {
+      int start = out.size();
+      out.putText(names.get(column));
+      boolean nullMark = forFile && Doubts.isNullMark(out.array(), start, out.size());
+      protect(start, nullMark || (quotedAfterFirst && column > 0), out);
+      endValue(column, out);
     }
   }
 

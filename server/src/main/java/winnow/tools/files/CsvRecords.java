@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
+import winnow.base.value.ValueReader;
 import winnow.door.copy.Doubts;
 
 /**
@@ -88,8 +90,14 @@ final class CsvRecords implements Records {
     this.allQuoted =
         header != null
             && !Arrays.asList(header.given()).contains(null)
-            && named.stream().anyMatch(CharMatcher.anyOf(delimiter + "\"\r\n")::matchesNoneOf);
-    this.spaced = named.size() > 1 && named.stream().skip(1).allMatch(name -> name.startsWith(" "));
+            && named.stream()
+                .filter(name -> !name.startsWith(" ") && !name.equals("\\N"))
+                .anyMatch(CharMatcher.anyOf(delimiter + "\"\r\n")::matchesNoneOf);
+    this.spaced =
+        header != null
+            && named.size() > 1
+            && IntStream.range(1, named.size())
+                .allMatch(cell -> named.get(cell).startsWith(" ") && header.given()[cell] == null);
     this.names =
         header == null
             ? named
@@ -97,7 +105,7 @@ final class CsvRecords implements Records {
     this.width = header != null ? names.size() : model == null ? 0 : model.cells().length;
     this.keyCells =
         table == null
-            ? reading.key.stream().map(this::cellNamed).toList()
+            ? List.of()
             : table.key().stream().map(column -> cellOf(table, column)).toList();
     this.byteCells =
         table == null || reading.quoting == Reading.Quotes.BACKSLASH
@@ -118,10 +126,6 @@ final class CsvRecords implements Records {
         && IntStream.range(0, width)
             .filter(cell -> !isText(columns.get(cell)))
             .anyMatch(cell -> !Headers.values(below, cell).stream().allMatch(Headers::isHex));
-  }
-
-  private int cellNamed(String wanted) {
-    return Iterables.indexOf(names, name -> Headers.plain(name).equals(Headers.plain(wanted)));
   }
 
   private int cellOf(Table table, int column) {
@@ -241,8 +245,11 @@ final class CsvRecords implements Records {
     }
     boolean allText =
         table == null || names.stream().allMatch(name -> isText(Headers.column(table, name)));
-    if (!allText || width == 1 || (quoted && !Arrays.equals(line.given(), header.given()))) {
-      return allText;
+    if (!allText && !names.stream().allMatch(this::couldBeItsOwnValue)) {
+      return false;
+    }
+    if ((allText && width == 1) || (quoted && !Arrays.equals(line.given(), header.given()))) {
+      return true;
     }
     if (table == null) {
       return false;
@@ -250,6 +257,23 @@ final class CsvRecords implements Records {
     throw Problems.of(
         "line " + line.line() + " could be the header again, or a row",
         "Remove it, or put its values in quotes if it is a row.");
+  }
+
+  /** Whether a column could hold its own name, as a column of numbers named 2024 could. */
+  private boolean couldBeItsOwnValue(String name) {
+    int column = table == null ? -1 : Headers.column(table, name);
+    if (table == null || isText(column)) {
+      return true;
+    }
+    if (isBytes(column)) {
+      return Headers.isHex(name);
+    }
+    try {
+      ValueReader.parse(table.fields().get(column).type(), ZoneOffset.UTC, name);
+      return true;
+    } catch (WinnowException noValue) {
+      return false;
+    }
   }
 
   /**
@@ -281,8 +305,7 @@ final class CsvRecords implements Records {
         && line.given()[place] == null
         && Doubts.namesTotals(first)
         && (place > 0
-            ? !hasKeyAfter(cells, place)
-            : Arrays.stream(cells)
+            || Arrays.stream(cells)
                 .anyMatch(
                     cell ->
                         cell == null
@@ -293,13 +316,6 @@ final class CsvRecords implements Records {
           "Remove it, or its amounts would count twice. If it is a real row, put %s in quotes%s."
               .formatted(first.strip(), allQuoted ? ", and take them off the header" : ""));
     }
-  }
-
-  /** A row of totals has no key of its own. */
-  private boolean hasKeyAfter(@Nullable String[] cells, int place) {
-    return !keyCells.isEmpty()
-        && keyCells.stream()
-            .allMatch(cell -> cell > place && cell < cells.length && !isBlank(cells[cell]));
   }
 
   private Line unpadded(Line line, @Nullable Type[] quoted) {

@@ -1,6 +1,7 @@
 package winnow.tools.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -47,6 +48,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
+import winnow.KnownBug;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
@@ -126,8 +128,12 @@ class FileReadingTest {
         form(BLOBS, "\"k\",\"v\"\n\"1\",\" \"", "", "1| "),
         form(BLOBS, "k\tv\n1\t \n2\t", "--quoting=backslash", "1| \n2|"),
         form(LABELS, "v,k,n\n\"\",\"Total\",1\n,\"sum\",\"2\"", "", "|Total|1\n\\N|sum|2"),
-        form(LABELS, "n,v,k\n,sum,2", "", "\\N|sum|2"),
-        form(LABELS, "\"n\",\"v\",\"k\"\n,\"sum\",\"2\"", "", "\\N|sum|2"),
+        form(LABELS, "n,v,k\n,\"sum\",2", "", "\\N|sum|2"),
+        form(LABELS, "n,v,k\n,\"sum\",\"2\"", "", "\\N|sum|2"),
+        form(named(Type.INT8, "2024"), "2024\n1\n\"2024\"", "", "1\n2024"),
+        form(named(Type.INT8, "k", "2024"), "k,2024\n1,2\nk,2024\n3,4", "", "1|2\n3|4"),
+        form(named(Type.TEXT, "k", " s"), "k\t\" s\"\na\t x", "--quoting=csv", "a| x"),
+        form(TEXTS, "k, v\na, x", "", "a|x"),
         form(YEARS, "Konto,2025,2024\nx,1,2", "--no-header", "Konto|2025|2024\nx|1|2"),
         form(YEARS, "x,2024,2025\ny,1999,", "", "x|2024|2025\ny|1999|\\N"),
         form(YEARS, "x,2000,1950\ny,1,2", "", "x|2000|1950\ny|1|2"),
@@ -229,6 +235,12 @@ class FileReadingTest {
         form(LABELS, "v,k,n\na,x,1\n ,Total,1", "", "line 3 looks like a row of totals"),
         form(LABELS, "k,v,n\nx,a,1\n\"\",Total,1", "", "line 3 looks like a row of totals"),
         form(LABELS, "\"k\",\"v\"\n\"\",\"Total\"", "", "line 2 looks like a row of totals"),
+        form(LABELS, "n,v,k\n,sum,2", "", "line 2 looks like a row of totals"),
+        form(LABELS, "\"n\",\"v\",\"k\"\n,\"sum\",\"2\"", "", "line 2 looks like a row of totals"),
+        form(LABELS, "n,v,k\n1,a,x\n,Total,-", "", "line 3 looks like a row of totals"),
+        form(LABELS, "n,v,k\n1,a,x\n,Total,Total", "", "line 3 looks like a row of totals"),
+        form(named(Type.INT8, "2024"), "2024\n1\n2024", "", "line 3 could be the header again.*"),
+        form(named(Type.INT8, "1", "2"), "1,2\n1,2", "", "line 2 could be the header again.*"),
         form(BYTES, "k\na\n \nb", "", "line 3 has only blanks .*"),
         form(table(Type.BYTEA, Type.INT8), "k,v\n  ,1", "", "line 2 has only blanks .*"),
         form(table(Type.BYTEA, Type.INT8), "\\xab,\nk,v\n\\x42,1", "", ".*above the header.*"),
@@ -306,6 +318,64 @@ class FileReadingTest {
           Files.write(folder.resolve(delimiter.equals(",") ? "a.csv" : "a.tsv"), file.toBytes());
       assertThat(read(table, saved, "")).isEqualTo("x;y\nx,y\n" + name.replace("\t", "\\t") + "\n");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k~ s", "k,~ s", "k~\\N", "\\N~v"})
+  void anExportLoadsAgainIfANameLooksLikePaddingOrNull(String header) throws IOException {
+    String[] names = header.split("~", -1);
+    Table table = named(Type.TEXT, names);
+    CopyWriter writer = exporter(table, ",");
+    ByteSink file = new ByteSink(0);
+    writer.writeStart(file);
+    List<String> rows = List.of("a~ x", "b~", "c~ ", "~", "Total~1", header.replace(",", ""));
+    for (String values : rows) {
+      OpenRows row = new OpenRows(table);
+      row.columns[0].addString(values.split("~", -1)[0]);
+      row.columns[1].addString(values.split("~", -1)[1]);
+      row.endRow(0);
+      writer.writeRow(row.batch(), 0, file);
+    }
+    assertThat(read(table, write(file.toString()), ""))
+        .isEqualTo(String.join("\n", rows).replace('~', '|').replace("\\", "\\\\") + "\n");
+  }
+
+  @Test
+  void anExportedRowOfNumbersThatAreTheNamesLoadsAgain() throws IOException {
+    Table table = named(Type.INT8, "2024", "2025");
+    OpenRows row = new OpenRows(table);
+    row.columns[0].addLong(2024);
+    row.columns[1].addLong(2025);
+    row.endRow(0);
+    for (String delimiter : List.of(",", "\t")) {
+      CopyWriter writer = exporter(table, delimiter);
+      ByteSink file = new ByteSink(0);
+      writer.writeStart(file);
+      writer.writeRow(row.batch(), 0, file);
+      assertThat(read(table, write(file.toString()), "")).isEqualTo("2024|2025\n");
+    }
+  }
+
+  @Test
+  void anExportedRowThatEqualsAHeaderInQuotesLoadsAgain() throws IOException {
+    Table table = named(Type.TEXT, "k,", "v,");
+    OpenRows row = new OpenRows(table);
+    row.columns[0].addString("k,");
+    row.columns[1].addString("v,");
+    row.endRow(0);
+    CopyWriter writer = exporter(table, ",");
+    ByteSink file = new ByteSink(0);
+    writer.writeStart(file);
+    writer.writeRow(row.batch(), 0, file);
+    Path saved = write(file.toString());
+    KnownBug.shows(
+        "could be the header again",
+        () -> assertThatCode(() -> read(table, saved, "")).doesNotThrowAnyException());
+  }
+
+  private static Table named(Type type, String... names) {
+    return new Table(
+        1, "t", Stream.of(names).map(name -> new Field(name, type, false)).toList(), List.of(0));
   }
 
   private static CopyWriter exporter(Table table, String delimiter) {
