@@ -14,8 +14,9 @@ and the results are compared. For a parameter that stands alone in a select list
 
 **Left as it is.** A binary value is what the client made of the type that it was told. A later row of `VALUES` gets the type from an earlier one, as in PostgreSQL.
 
-**Still open.** A `WHERE` clause types a parameter before the select list does, where PostgreSQL goes the other way. So `SELECT $1::timestamp ... WHERE day = $1` gives midnight, in a plain query too.
-Another order changes the parameters' types of queries that work now, and was not tried. `aSelectListTypesAParameterBeforeItsConditionDoes` is expected to fail.
+**The same in queries.** `WHERE` typed a parameter before the select list did, where PostgreSQL goes the other way. So `SELECT $1::timestamp ... WHERE day = $1` gave midnight.
+That was left open at first, and the fix for [`date($1)`](bug-date-of-a-parameter.md) made it worse, as its tester (a model) found. The select list is now bound first.
+`SELECT $1::text ... WHERE n = $1` now fails for a number `n`, as in PostgreSQL.
 
 **Test.** `SharedParametersTest`. Of 9,640 statements with two uses of one parameter, none that PostgreSQL accepts is refused or differs from it.
 

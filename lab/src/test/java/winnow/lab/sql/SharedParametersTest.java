@@ -10,7 +10,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 /** One parameter without a declared type, for several columns of an INSERT. */
@@ -143,10 +141,8 @@ class SharedParametersTest {
   void aSelectListTypesAParameterBeforeItsConditionDoes() throws SQLException {
     create("timestamp", "date");
     run("INSERT INTO t SELECT 1, ?::timestamp, NULL WHERE current_date <> $1", "2020-01-31 14:30");
-    List<String> stored = rows(db, "SELECT a::text FROM t");
 
-    KnownBug.shows(
-        "2020-01-31 00:00:00", () -> assertThat(stored).containsExactly("2020-01-31 14:30:00"));
+    assertThat(rows(db, "SELECT a::text FROM t")).containsExactly("2020-01-31 14:30:00");
   }
 
   /** The driver calls its one parameter $1 too. */

@@ -48,10 +48,11 @@ final class SelectBinder {
       QuerySyntax.Select select, List<Term.Ordering> ordering, Block block, FromBinder.Rows from) {
     Scope scope = outer.inner(from.names());
     SelectStage stage = new SelectStage(block, from.rel());
+    // Before WHERE, since a parameter takes the type of its first use.
+    SelectList list = SelectList.bind(select.items(), new TermBinder(block, scope, "SELECT"));
     if (select.where() != null) {
       stage.filter(new TermBinder(block, scope, "WHERE").condition(select.where()));
     }
-    SelectList list = SelectList.bind(select.items(), new TermBinder(block, scope, "SELECT"));
     Expr having =
         select.having() == null
             ? Expr.Literal.TRUE
