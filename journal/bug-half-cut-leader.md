@@ -9,6 +9,9 @@ and writes for the 35 s that the fault was held. Either fault alone was served.
 
 **Fix.** It also hands over when those voters and the silent ones leave it no majority. Silence may be slowness, so that takes six failed calls in a row, not two. The tester's two cases are served after 5 and 6 s.
 
-**Test.** `LeadershipTest.aLeaderThatOneVoterCannotCall…`.
+**A bug of this fix**, found by its tester (a model). If the silent voter is dead, the heir cannot win, and the leader handed over every 5 s. Each offer to the same heir now doubles the number of failed calls that it takes, up to 96.
 
-**Cost.** With one of three voters down, a leader that answers none of six calls in time, and yet gets answers, hands over.
+**Tests.** `LeadershipTest.aLeaderThatOneVoterCannotCall…` and `anHeirThatCannotWin…`.
+
+**Cost.** With one of three voters down, a leader that answers none of six calls in time, and yet gets answers, hands over. If the other voter cannot call it at all,
+its own clients wait about 2 s at each offer.

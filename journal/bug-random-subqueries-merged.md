@@ -12,3 +12,6 @@
 several times in a named window and in an array of percentiles, and `HAVING` must match a key. Test: `oneRandomValueIsDrawnOnce`.
 
 **Test.** `RepeatedExpressionsTest.eachRandomValueIsDrawnByItself`. **Cost.** None seen.
+
+**Still open.** They are still merged in `ON`, `HAVING`, `FILTER`, the arguments of aggregates and windows, and if correlated in a grouped select list. The first fix parted them there, with the bug above.
+`equalRandomValuesAreStillMergedInSomeClauses` shows it.

@@ -17,3 +17,6 @@
 **Test.** `RepeatedExpressionsTest`.
 
 **Cost.** The fifth now sorts its table for each outer row, as PostgreSQL does.
+
+**Bugs of these fixes**, found by their tester (a model). The fifth tied the sort to an array, which was refused. It now passes arrays over, so a subquery that reads only an outer array still draws one row for all.
+The fourth is open: two equal random outputs are ambiguous by their one name in `ORDER BY`, and `GROUP BY` of the second does not cover the first. `twoEqualRandomOutputsMayShareAName` shows it.

@@ -8,12 +8,14 @@ import static winnow.lab.sql.Refusal.refused;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.oracle.Postgres;
 
@@ -143,6 +145,38 @@ class RepeatedExpressionsTest {
       })
   void whatWouldGetAnotherMeaningIsRefused(String query) {
     refused("0A000", db, query);
+  }
+
+  @Test
+  void aRandomSubqueryMayReadAnOuterArray() throws SQLException {
+    assertSameAnswer(
+        """
+        SELECT (SELECT ids[1 + 0 * id] FROM t ORDER BY random() LIMIT 1)
+        FROM (SELECT ARRAY[id] ids FROM t) o""");
+  }
+
+  @Test
+  void equalRandomValuesAreStillMergedInSomeClauses() throws SQLException {
+    List<String> found = rows(db, "SELECT 'merged' FROM t HAVING sum(random()) = sum(random())");
+
+    KnownBug.shows("merged", () -> assertThat(found).isEmpty());
+  }
+
+  @Test
+  void aSubqueryThatReadsOnlyAnOuterArrayDrawsForEachRow() throws SQLException {
+    List<String> kinds =
+        rows(
+            db,
+            """
+            SELECT count(DISTINCT (SELECT id + 0 * ids[1] FROM t ORDER BY random() LIMIT 1)) || ' drawn'
+            FROM (SELECT ARRAY[id] ids FROM many) o""");
+
+    KnownBug.shows("1 drawn", () -> assertThat(kinds).containsExactly("4 drawn"));
+  }
+
+  @Test
+  void twoEqualRandomOutputsMayShareAName() {
+    KnownBug.shows("ambiguous", () -> rows(db, "SELECT random(), random() FROM t ORDER BY random"));
   }
 
   @ParameterizedTest

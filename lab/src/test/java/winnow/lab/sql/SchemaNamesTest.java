@@ -39,10 +39,29 @@ class SchemaNamesTest {
   }
 
   @Test
+  void anAliasThatIsAlsoAChangedTablesNameStays(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node = ProcessCluster.start(folder, 1);
+        Connection db = node.connect(0)) {
+      execute(
+          db, TABLE + "; CREATE TABLE o (id int PRIMARY KEY, c int); INSERT INTO o VALUES (1, 7)");
+      execute(
+          db,
+          """
+          CREATE VIEW v AS SELECT t.c, (SELECT max(public.t.id) FROM t) FROM o t GROUP BY t.id;
+          ALTER TABLE t RENAME TO u""");
+
+      assertThat(rows(db, rows(db, "SELECT pg_get_viewdef('v')").getFirst()))
+          .containsExactly("7|2");
+    }
+  }
+
+  @Test
   void aViewsTextKeepsThemApartAfterARename(@TempDir Path folder) throws Exception {
     List<String> queries =
         List.of(
             RESENT,
+            "SELECT %1$s FROM t WHERE %1$s > 0"
+                .formatted("(SELECT max(e.id) FROM excluded.t e WHERE e.id = public.t.id)"),
             "SELECT id FROM t WHERE EXISTS (SELECT FROM excluded.t t WHERE t.id = public.t.id)",
             "SELECT t.* FROM t WHERE EXISTS (SELECT FROM excluded.t WHERE t.id = public . t.id)",
             "SELECT public.t.id FROM t WHERE id > 1 INTERSECT SELECT t.id FROM excluded.t");

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
@@ -31,12 +32,18 @@ final class Reachability {
   /** The word of a minority counts only beside the silence of others, which proves less. */
   private static final int FAILURES_BESIDE_SILENCE = 6;
 
+  private static final int MAX_DOUBLINGS = 4;
+
   private final Host host;
   private final Loop loop;
   private final RatisServer server;
   private final Set<Integer> asking = new HashSet<>();
   private final Map<Integer, Integer> failures = new HashMap<>();
   private final Map<Integer, Integer> silences = new HashMap<>();
+
+  /** How often each voter has been the heir since it last called back. */
+  private final Map<Integer, Integer> offers = new HashMap<>();
+
   private int handOvers;
 
   Reachability(Host host, Loop loop, RatisServer server) {
@@ -70,6 +77,7 @@ final class Reachability {
       int heir = cutOff.get(handOvers++ % cutOff.size());
       LOG.warn("Voters {} cannot open a link to this node, so it hands over to {}", cutOff, heir);
       failures.clear();
+      offers.merge(heir, 1, Integer::sum);
       var _ = server.handOver(heir);
     }
     voters.all().stream().filter(id -> id != server.self() && asking.add(id)).forEach(this::ask);
@@ -77,19 +85,25 @@ final class Reachability {
 
   /** The voters that cannot call this leader, if it cannot do without them. */
   private List<Integer> cutOff(Voters voters) {
-    List<Integer> most = failing(voters, FAILURES_IN_A_ROW);
+    List<Integer> most = failing(voters, _ -> FAILURES_IN_A_ROW);
     if (voters.hasMajority(most::contains)) {
       return most;
     }
-    List<Integer> some = failing(voters, FAILURES_BESIDE_SILENCE);
+    // If the silent ones are dead, no heir can win, and each offer only interrupts this leader.
+    List<Integer> some =
+        failing(
+            voters,
+            id -> FAILURES_BESIDE_SILENCE << Math.min(offers.getOrDefault(id, 0), MAX_DOUBLINGS));
     return voters.hasMajority(
             id -> !some.contains(id) && silences.getOrDefault(id, 0) < FAILURES_IN_A_ROW)
         ? List.of()
         : some;
   }
 
-  private List<Integer> failing(Voters voters, int times) {
-    return voters.current().stream().filter(id -> failures.getOrDefault(id, 0) >= times).toList();
+  private List<Integer> failing(Voters voters, IntUnaryOperator times) {
+    return voters.current().stream()
+        .filter(id -> failures.getOrDefault(id, 0) >= times.applyAsInt(id))
+        .toList();
   }
 
   private void ask(int voter) {
@@ -100,6 +114,9 @@ final class Reachability {
                 loop.execute(
                     () -> {
                       asking.remove(voter);
+                      if (Boolean.TRUE.equals(reached)) {
+                        offers.remove(voter);
+                      }
                       if (reached == null) {
                         silences.merge(voter, 1, Integer::sum);
                       } else {

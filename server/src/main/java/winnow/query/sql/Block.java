@@ -121,6 +121,7 @@ final class Block {
    * A subquery that is written twice is one value, so that GROUP BY and ORDER BY can repeat it.
    * Elsewhere each draws its own random values, unless it may be a key that others have to match.
    */
+  @SuppressWarnings("ReferenceEquality") // Equal terms may stand at two places of the text.
   Expr once(Term written, Scope scope, boolean mayRepeat, Supplier<Expr> binding) {
     // Not hashed: a term that is not yet bound may share its parts into a huge tree.
     for (Repeat earlier : subqueries) {
@@ -132,6 +133,10 @@ final class Block {
               || mayBeKey(earlier.value(), scope.names()))) {
         if (written instanceof Term.Subquery) {
           subqueryNames.put(written, subqueryNames.get(earlier.written()));
+        }
+        if (!statement.expandsViews() && earlier.written() != written) {
+          // Whoever rewrites a view's text needs the tables of this one's columns too.
+          var _ = binding.get();
         }
         return earlier.value();
       }

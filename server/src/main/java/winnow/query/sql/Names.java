@@ -81,15 +81,18 @@ record Names(List<Names.Range> tables, List<Names.Column> columns) {
 
   /** The name of a variable, for messages. */
   String describe(Expr variable) {
-    return String.join(".", path(variable));
+    List<String> path = path(variable);
+    return String.join(".", path.subList(Math.max(0, path.size() - 2), path.size()));
   }
 
-  /** The table and the column that a variable is. */
+  /** The table, after its schema if it has one, and the column that a variable is. */
   List<String> path(Expr variable) {
     for (Range range : tables) {
       for (Column column : range.columns()) {
         if (column.value().equals(variable)) {
-          return List.of(range.name(), column.name());
+          return range.schema() == null
+              ? List.of(range.name(), column.name())
+              : List.of(range.schema(), range.name(), column.name());
         }
       }
     }

@@ -157,10 +157,10 @@ final class ViewEdits {
   }
 
   private static String item(List<String> column, Map<List<String>, String> aliases) {
-    String table = column.getFirst();
+    List<String> table = column.subList(0, Math.max(1, column.size() - 1));
     return ", %s.%s"
         .formatted(
-            aliases.getOrDefault(List.of("public", table), Identifiers.quote(table)),
+            aliases.getOrDefault(table, Identifiers.quote(table.getLast())),
             Identifiers.quote(column.getLast()));
   }
 }

@@ -75,6 +75,30 @@ class LeadershipTest {
     }
   }
 
+  /** The third voter is dead, and the heir needs the vote of the leader that it cannot call. */
+  @Test
+  void anHeirThatCannotWinIsTriedEverMoreSeldom() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      write(leader, 1);
+      List<TestNode> others = cluster.others(leader);
+      others.forEach(node -> await("a whole log", node::hasWholeLog));
+      int heir = others.getFirst().id();
+      others.getLast().stop();
+      AtomicLong offers = new AtomicLong();
+      cluster.mute(
+          (from, message) -> {
+            if (message instanceof RaftCall call && call.kind() == RaftCall.Kind.TAKE_OVER) {
+              offers.incrementAndGet();
+            }
+            return from == heir;
+          });
+      Thread.sleep(40_000);
+
+      assertThat(offers.get()).isBetween(1L, 4L);
+    }
+  }
+
   /**
    * A leader that wakes from a pause takes the later term a moment before it drops its leader's
    * state. The test holds Ratis in that moment, with the followers as silent as after a pause.

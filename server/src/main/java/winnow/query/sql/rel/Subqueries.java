@@ -99,7 +99,10 @@ public final class Subqueries {
 
   private static @Nullable Expr outerColumn(Expr value, Rel subquery) {
     if (value instanceof Expr.Ref) {
-      return Exprs.readsAny(value, subquery.yielded()) ? null : value;
+      // Rows cannot be sorted by an array.
+      return Exprs.readsAny(value, subquery.yielded()) || value.type().element() != null
+          ? null
+          : value;
     }
     return value.operands().stream()
         .map(operand -> outerColumn(operand, subquery))
