@@ -111,7 +111,9 @@ public final class VolumeShelf {
 
   private SegmentList read(Volume volume) {
     try {
-      return read(path(volume), volume.checksum());
+      SegmentList list = read(path(volume), volume.checksum());
+      damaged.remove(volume);
+      return list;
     } catch (WinnowException | UncheckedIOException failure) {
       if (!Shortage.caused(failure) && disk.surelyExists(path(volume))) {
         damaged.add(volume);
