@@ -77,7 +77,7 @@ class LeadershipTest {
 
   /** The third voter is dead, and the heir needs the vote of the leader that it cannot call. */
   @Test
-  void anHeirThatCannotWinIsTriedEverMoreSeldom() throws InterruptedException {
+  void anHeirThatCannotWinIsTriedEverMoreSeldom() {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       TestNode leader = cluster.leader();
       write(leader, 1);
@@ -85,17 +85,23 @@ class LeadershipTest {
       others.forEach(node -> await("a whole log", node::hasWholeLog));
       int heir = others.getFirst().id();
       others.getLast().stop();
-      AtomicLong offers = new AtomicLong();
+      AtomicLong calls = new AtomicLong();
+      List<Long> callsBeforeOffers = new CopyOnWriteArrayList<>();
       cluster.mute(
           (from, message) -> {
-            if (message instanceof RaftCall call && call.kind() == RaftCall.Kind.TAKE_OVER) {
-              offers.incrementAndGet();
+            if (message instanceof Reachability.CallBack) {
+              calls.incrementAndGet();
+            } else if (message instanceof RaftCall call
+                && call.kind() == RaftCall.Kind.TAKE_OVER
+                && calls.get() >= 6) {
+              callsBeforeOffers.add(calls.getAndSet(0));
             }
             return from == heir;
           });
-      Thread.sleep(40_000);
+      await("an offer", () -> !callsBeforeOffers.isEmpty());
+      await("a second offer", () -> callsBeforeOffers.size() > 1);
 
-      assertThat(offers.get()).isBetween(1L, 4L);
+      assertThat(callsBeforeOffers.get(1)).isGreaterThanOrEqualTo(11);
     }
   }
 
