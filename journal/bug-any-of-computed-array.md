@@ -16,3 +16,4 @@ A comparison with PostgreSQL 15 over pairs of types found it.
 
 **Cost and limit.** Each such test keeps about 4 MB of earlier arrays for each thread, outside the queries' pool. An array of a megabyte
 [slows its join](bug-one-long-text-slows-joins.md) as any long text does: over 8 s for 4 million rows. Other operators, such as `> ANY`, keep the old plan.
+An uncorrelated array of 2,000 elements is answered for `> ALL`, over 200,000 rows in 0.7 s.

@@ -33,3 +33,4 @@ Errors as values would mend them all, but every kernel and accumulator would hav
 **A bug of this fix**, found by the tester of the SQL fixes (a model). An as-of look-up under `COALESCE` compared all pairs: 35 s for 0.16. A subquery that is tied to its outer row by
 a range alone is now left as it was, and so is not guarded. Test: `aGuardDoesNotMakeAnAsOfLookUpCompareAllPairs`. The same tester found that a derived table in a *nested* subquery is not
 guarded either, which is open.
+`caseGuardsASubqueryThatIsTiedByARangeOrJoinsByACast` shows the range and the table's last case.

@@ -14,6 +14,7 @@ node answers there, or an operator gives the process up. A paused process still 
 
 **Cost.** A cluster of one or two nodes whose first node moves off a machine that no longer answers needs `winnow give-up` once. So does one that
 advertises an address that changes at each start. A firewall that rejects connections passes for a closed port.
+The copy then serves beside the running original. `TwoCopiesTest.aSoleVotersCopyDoesNotServe…` is expected to fail.
 
 ## Open: the old folder is started again
 

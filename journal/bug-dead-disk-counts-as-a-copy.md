@@ -19,4 +19,5 @@ Test: `aLotWhoseVolumeHasJustGoneIsNoCopy`.
 
 **Cost.** A read-only disk is no copy either, so the retirement waits until another holder has the rows.
 
-**Limits.** Damage inside a file that nobody has noticed still counts as a copy.
+**Limits.** Damage inside a file that nobody has noticed still counts as a copy. On three processes the only sound one was retired so, and its rows could not be read.
+`RetirementTest.aCopyWhoseDamageIsUnnoticed…` is expected to fail.

@@ -8,4 +8,4 @@
 
 **An attempt that was undone.** Folding every such cast to that time made two different far dates equal.
 
-**Test.** `FarDatesTest`, against PostgreSQL. **Not covered.** `timestamp = ANY` of an array of dates still casts its elements.
+**Test.** `FarDatesTest`, against PostgreSQL. **Not covered.** `timestamp = ANY` of an array of dates still casts its elements. `SqlPromisesTest.aTimestampIsSought…` is expected to fail.

@@ -17,5 +17,6 @@ The same tester saw a binary `oid` parameter above 2^31 turn negative. It has no
 **Tests.** `FileReadingTest`, `OidsTest`.
 
 **Cost.** A title such as `Q1,` above a text key is refused, and so is about one in 200 instants of spring and summer 1976 under `--epoch millis`. A row whose only value is a key of letters alone still passes for a title.
+`SqlPromisesTest.aLineAboveTheHeader…` is expected to fail.
 
 **Also**, found by the tester of stored values (a model): plain text for a `bytea` column was trimmed, and `""` became NULL, so two keys could become one. Only hexadecimal is trimmed now.

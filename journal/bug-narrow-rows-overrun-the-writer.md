@@ -19,3 +19,4 @@ Each kept to its own quarter. Now a piece also claims that part of the writes' p
 `NarrowRowsTest.severalSuchCommitsShareTheNode` shows it. A piece that finds no room for 30 s fails, as one of wide rows always did.
 Transactions of up to 16 MiB are not counted, so several of those with narrow rows can still overload the writer.
 Of four with 1.9 million rows each, three were refused whole with `57P03`. A large commit beside them could get `40003`, which was not tried.
+`NarrowRowsTest.severalSmallerCommits…` shows the refusals, and is expected to fail.

@@ -1,10 +1,12 @@
 # Open: smaller bugs in transactions, the past and SQL
 
-Each has a test that is expected to fail. The first was a limit that the developers (models) had noted.
+Each has a test that is expected to fail. The first was a limit that the developers (models) had noted. The testers of the executor and of the SQL fixes (models) found the others.
 
 | How it shows | Cause | Attempt, or a fix to try | Test |
 |---|---|---|---|
 | `winnow.as_of` can split a statement from before 0.4.0 | Its bounds were not recorded | None seen: a refusal would also hit real watermarks of that time | `UpgradedRowsTest` |
+| `ntile` is NULL for a whole partition if its argument is NULL in the first row, and `first_value(random())` is drawn once for a frame | Not traced | None | `SqlPromisesTest.aWindowFunctionReads…` |
+| `has_table_privilege` is false for a quoted name with a dot, and ignores `WITH GRANT OPTION` | Not traced | None | `SqlPromisesTest.aRolesPrivilege…` |
 
 More have entries of their own: [large transactions](bug-large-transaction-leaves-a-part.md), [query strings that read their rows](bug-read-commits-its-query-string.md),
 [guards in subqueries](bug-case-and-derived-tables.md) and [regular expressions](bug-regex-groups.md).

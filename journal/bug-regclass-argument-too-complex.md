@@ -19,6 +19,7 @@ of its guarded subqueries. Rows that could differ between two readings are kept 
 
 **Fix.** The function now has one subquery, tied by an equality, over a view in which nothing can fail. It needs no guard and no copy. The test makes four calls with each
 kind of argument. Five calls with a `regclass` are still too complex, as in 0.4.0.
+So are three of `pg_get_viewdef`, which 0.4.0 answered. `SqlPromisesTest.severalCatalogFunctions…` is expected to fail.
 
 **Attempts that failed.** One flat subquery over `pg_class` took five calls by oid, but only one with a `regclass`, since that view's casts asked for guards. Leaving more joins
 out of each copy changed nothing, since kept rows cannot be pruned.

@@ -17,5 +17,6 @@ The first fix kept no list in the founder's first process, as the tester of the 
 
 **Left.** A crash in the milliseconds between applying a retirement and saving the papers still needs `give-up`, which then loses nothing. So does an address
 that had moved before the upgrade, or before the node joined.
+The tester of the recorded history (a model) met the first by chance. `aSoleVoterThatCrashesAsADrainEnds…` and `aVoterThatJoinedByAFormerAddress…` are expected to fail.
 
 **Cost.** One small file, `ledger/seeds`.

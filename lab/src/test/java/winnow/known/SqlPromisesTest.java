@@ -1,5 +1,6 @@
 package winnow.known;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
@@ -7,6 +8,7 @@ import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.KnownBug;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.ProcessCluster;
@@ -72,5 +76,71 @@ class SqlPromisesTest {
             assertThat(number(db, "SELECT count(*) FROM large"))
                 .as("the rows of one transaction that show")
                 .isIn(0L, 60_000L));
+  }
+
+  @Test
+  void aTimestampIsSoughtInAnArrayWithAFarDate() {
+    String query =
+        "SELECT t = ANY ('{2026-01-01,5000000-01-01}'::date[]) FROM (VALUES (timestamp '2026-01-01')) z (t)";
+
+    KnownBug.shows(
+        "timestamp out of range", () -> assertThat(rows(db, query)).containsExactly("t"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "3; pg_get_viewdef('one'::regclass) <> ''",
+        "5; has_table_privilege('one'::regclass, 'select')"
+      })
+  void severalCatalogFunctionsTakeARegclass(int calls, String test) throws SQLException {
+    execute(db, "CREATE OR REPLACE VIEW one AS SELECT 1 AS n");
+    assertThat(rows(db, "SELECT " + test)).containsExactly("t");
+    String query = "SELECT " + String.join(", ", nCopies(calls, test));
+
+    KnownBug.shows("query is too complex", () -> assertThat(rows(db, query)).hasSize(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "count(n); ntile(nullif(g, 1)) OVER (ORDER BY g); 3",
+        "count(DISTINCT n); first_value(random()) OVER (); 4"
+      })
+  void aWindowFunctionReadsItsArgumentAsPostgreSqlDoes(String total, String call, String right) {
+    String query =
+        "SELECT %s FROM (SELECT %s n FROM generate_series(1, 4) g) z".formatted(total, call);
+
+    showsWrong(query, right);
+  }
+
+  @Test
+  void aRolesPrivilegeIsToldRightly() throws SQLException {
+    execute(db, "CREATE TABLE \"a.b\" (k int PRIMARY KEY); CREATE TABLE c (k int PRIMARY KEY)");
+    execute(db, "CREATE ROLE guest; GRANT SELECT ON \"a.b\", c TO guest");
+
+    showsWrong("SELECT has_table_privilege('guest', '\"a.b\"', 'select')", "t");
+    showsWrong("SELECT has_table_privilege('guest', 'c', 'select with grant option')", "f");
+  }
+
+  @Test
+  void aLineAboveTheHeaderThatCouldBeARowIsLoadedOrRefused(@TempDir Path folder) throws Exception {
+    execute(db, "CREATE TABLE firms (k text PRIMARY KEY, v int)");
+    Path file = Files.writeString(folder.resolve("firms.csv"), "acme,\nk,v\nzeta,1\n");
+
+    KnownBug.shows(
+        "the keys loaded",
+        () -> {
+          node.winnow("load", "firms", file.toString(), "--url=" + node.endpoints().url());
+          execute(db, "SET winnow.fresh = on");
+          assertThat(rows(db, "SELECT k FROM firms")).as("the keys loaded").contains("acme");
+        });
+  }
+
+  private void showsWrong(String query, String right) {
+    KnownBug.shows(
+        "the answer", () -> assertThat(rows(db, query)).as("the answer").containsExactly(right));
   }
 }

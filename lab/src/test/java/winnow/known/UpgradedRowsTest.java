@@ -3,6 +3,7 @@ package winnow.known;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,6 +33,32 @@ class UpgradedRowsTest {
             execute(db, "SET winnow.as_of = " + middle);
             assertThat(number(db, "SELECT count(*) FROM kept")).isIn(0L, 1200L);
           });
+    }
+  }
+
+  /**
+   * The folder is a single node's. Under 0.4.0 it stored two rows whose amounts add up to 12, made
+   * the view {@code early} of {@code at < '2026-01-02 00:00'} in UTC, renamed {@code amount} and
+   * added another column of that name.
+   */
+  @Test
+  void theViewsAndReusedNamesOf040GiveOneAnswer(@TempDir Path dir) throws Exception {
+    String archive = "src/test/upgrades/0.4.0-names.tar.gz";
+    ProcessCluster.run(List.of("tar", "-xzf", archive, "-C", dir.toString()), Map.of());
+    try (ProcessCluster node = ProcessCluster.start(dir, 1);
+        Connection db = node.connect(0)) {
+      execute(db, "SET TIME ZONE 'UTC'");
+      assertThat(rows(db, "TABLE early")).containsExactly("1");
+
+      execute(db, "SET TIME ZONE 'America/New_York'");
+      KnownBug.shows(
+          "the view's rows",
+          () -> assertThat(rows(db, "TABLE early")).as("the view's rows").containsExactly("1"));
+
+      execute(db, "SET winnow.as_of = 2");
+      String sum = "SELECT sum(amount) FROM t";
+      KnownBug.shows(
+          "the old sum", () -> assertThat(rows(db, sum)).as("the old sum").containsExactly("12"));
     }
   }
 }

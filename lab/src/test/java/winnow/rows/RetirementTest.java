@@ -181,6 +181,15 @@ class RetirementTest {
     return "volumes/" + Collections.min(node.host().disk().list("volumes"));
   }
 
+  @Test
+  void aCopyWhoseDamageIsUnnoticedIsNoCopy() {
+    String path = fill(Form.SEGMENT);
+    leaver.kill();
+    List.of(older, other).forEach(node -> node.disk().flipBit(path));
+
+    KnownBug.shows("Expecting code to raise a throwable", () -> assertRefused(replace()));
+  }
+
   /** Returns the path of the oldest extent. */
   private String fill(Form form) {
     String volume = form == Form.ARCHIVED ? "2" : "1024";

@@ -129,6 +129,19 @@ class GuardedSubqueriesTest {
         () -> assertThat(rows(db, askedFor(1, joined))).containsExactly("5", ""));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT min(n) FROM (SELECT k, s::int n FROM texts) d WHERE d.k <= t.k",
+        "SELECT n FROM (SELECT k, s::int n FROM texts) d JOIN texts e ON e.k + 4 = n WHERE d.k = t.k"
+      })
+  void caseGuardsASubqueryThatIsTiedByARangeOrJoinsByACast(String subquery) {
+    String query = "SELECT CASE WHEN k = 1 THEN (" + subquery + ") END FROM texts t ORDER BY k";
+    KnownBug.shows(
+        "invalid input syntax for type integer",
+        () -> assertThat(rows(db, query)).containsExactly("5", ""));
+  }
+
   @Test
   void aGuardDoesNotMakeAnAsOfLookUpCompareAllPairs() throws SQLException {
     String plan =

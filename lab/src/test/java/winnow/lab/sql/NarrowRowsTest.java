@@ -6,6 +6,7 @@ import static winnow.lab.cluster.Sql.number;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 class NarrowRowsTest {
@@ -54,6 +56,37 @@ class NarrowRowsTest {
       }
 
       assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(2_200_000);
+    }
+  }
+
+  /** Each has under 16 MiB, and so is one write, which does not wait for the others. */
+  @Test
+  void severalSmallerCommitsShareTheNode(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node = start(folder);
+        Connection db = node.connect(0);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      execute(db, "CREATE TABLE t (k bigint PRIMARY KEY)");
+      Phaser filled = new Phaser(6);
+      Callable<String> commit =
+          () -> {
+            try (Connection own = node.connect(0)) {
+              execute(own, "BEGIN");
+              execute(own, "INSERT INTO t SELECT n FROM generate_series(1, 1900000) n");
+              filled.arriveAndAwaitAdvance();
+              execute(own, "COMMIT");
+              return "";
+            } catch (SQLException failure) {
+              return failure.getMessage();
+            } finally {
+              filled.forceTermination();
+            }
+          };
+      List<String> errors =
+          threads.invokeAll(Collections.nCopies(6, commit)).stream()
+              .map(Future::resultNow)
+              .toList();
+
+      KnownBug.shows("too many rows are waiting", () -> assertThat(errors).containsOnly(""));
     }
   }
 

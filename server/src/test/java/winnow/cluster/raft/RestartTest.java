@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
+import winnow.base.host.Disk;
+import winnow.base.host.LocalDisk;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 
@@ -105,6 +108,53 @@ class RestartTest {
 
       assertThat(version(founder)).isEqualTo(version);
     }
+  }
+
+  /** The papers are put back to what a crash just before their next save leaves. */
+  @Test
+  void aSoleVoterThatCrashesAsADrainEndsServesAgain() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode staying = cluster.node(0);
+      int id = cluster.node(1).id();
+      await("its papers", () -> staying.knownMembers() == 2);
+      Disk disk = new LocalDisk(staying.folder);
+      NodeIdentity papers = NodeIdentity.load(disk);
+      retry(() -> staying.ledger().propose(new MemberCommand.SetPhase(id, Member.Phase.DRAINING)));
+      awaitState(staying, state -> state.cluster().isRetired(id));
+      cluster.nodes.forEach(TestNode::stop);
+      papers.saveWithSpare(disk);
+
+      staying.start();
+
+      showsAWait(staying, Integer.toString(id));
+    }
+  }
+
+  @Test
+  void aVoterThatJoinedByAFormerAddressRestartsWithTheOthers() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      List<String> first = cluster.links();
+      move(cluster, cluster.node(1));
+      TestNode third = new TestNode(cluster, folder.resolve("third"), "");
+      cluster.nodes.add(third);
+      third.start(first, null);
+      awaitState(third, state -> state.cluster().voters().size() == 3);
+      await("a whole log", third::hasWholeLog);
+      cluster.nodes.forEach(TestNode::stop);
+
+      cluster.others(third).forEach(TestNode::start);
+      third.start(first, null);
+
+      showsAWait(third, first.get(1));
+    }
+  }
+
+  private static void showsAWait(TestNode node, String departed) {
+    List<String> alone = List.of(departed);
+    await(
+        "service or a long wait",
+        () -> node.serves() || (node.giveUp().isNotable() && node.awaited().equals(alone)));
+    KnownBug.shows("the awaited", () -> assertThat(node.awaited()).as("the awaited").isEmpty());
   }
 
   /** Returns once all have applied the move. */

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
+import winnow.TestPorts;
 
 /** One member's folder at two addresses, on real Ratis servers. */
 class TwoCopiesTest {
@@ -195,6 +197,24 @@ class TwoCopiesTest {
       }
 
       assertThat(version(copy)).isEqualTo(version);
+    }
+  }
+
+  /** Nothing listens at the address that the original gives, which is how such a firewall looks. */
+  @Test
+  void aSoleVotersCopyDoesNotServeThoughAFirewallRejectsItsCalls() {
+    try (TestCluster cluster = new TestCluster(folder, Map.of())) {
+      TestNode original = cluster.node(0);
+      original.advertise(TestPorts.freeAddress());
+      original.start(List.of(), new RaftLedger.Founding(0));
+      write(original, 1);
+      TestNode copy = new TestNode(cluster, original.backUp(), "");
+      cluster.nodes.add(copy);
+
+      copy.start();
+
+      KnownBug.shows("Expecting code to raise a throwable", () -> assertThatThrownBy(copy::ledger));
+      assertThat(write(original, 1)).isPositive();
     }
   }
 
