@@ -110,10 +110,8 @@ class SqlPromisesTest {
         "count(DISTINCT n); first_value(random()) OVER (); 4"
       })
   void aWindowFunctionReadsItsArgumentAsPostgreSqlDoes(String total, String call, String right) {
-    String query =
-        "SELECT %s FROM (SELECT %s n FROM generate_series(1, 4) g) z".formatted(total, call);
-
-    showsWrong(query, right);
+    showsWrong(
+        "SELECT " + total + " FROM (SELECT " + call + " n FROM generate_series(1, 4) g) z", right);
   }
 
   @Test
