@@ -3,6 +3,7 @@ package winnow.known;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import winnow.KnownBug;
 import winnow.base.row.Field;
@@ -20,7 +21,7 @@ class FreedNamesTest {
     LedgerState state = LedgerState.EMPTY;
     List<Field> fields = List.of(new Field("k", Type.INT8, true));
     for (int i = 0; i < NAMES; i++) {
-      state = commit(state, new StagingCommand.Stage(0, i, fields, List.of(0)));
+      state = commit(state, new StagingCommand.Stage(0, i, fields, List.of(0), Map.of()));
       long table = state.index();
       state = commit(state, new StagingCommand.Publish(table, "t" + i));
       state = commit(state, new CatalogCommand.DropTable(table));

@@ -2,6 +2,7 @@ package winnow.cluster.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
@@ -31,10 +32,17 @@ public sealed interface CatalogCommand extends Command
   }
 
   /** The table's id is this entry's index. */
-  record CreateTable(String name, List<Field> fields, List<Integer> key) implements CatalogCommand {
+  record CreateTable(
+      String name, List<Field> fields, List<Integer> key, Map<String, String> options)
+      implements CatalogCommand {
+    /** Without options. */
+    public CreateTable(String name, List<Field> fields, List<Integer> key) {
+      this(name, fields, key, Map.of());
+    }
+
     @Override
     public LedgerState apply(LedgerState state) {
-      return add(state, new Table(state.index(), name, fields, key));
+      return add(state, new Table(state.index(), name, fields, key, options));
     }
   }
 
@@ -61,7 +69,7 @@ public sealed interface CatalogCommand extends Command
       }
       List<Field> fields = new ArrayList<>(old.fields());
       fields.add(field);
-      Table changed = new Table(table, old.name(), fields, old.key());
+      Table changed = old.withFields(fields);
       return state.with(state.catalog().with(changed, state.index()));
     }
   }

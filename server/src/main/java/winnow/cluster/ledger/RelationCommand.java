@@ -1,5 +1,7 @@
 package winnow.cluster.ledger;
 
+import java.util.List;
+import java.util.Map;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.catalog.Revision;
 
@@ -31,12 +33,26 @@ public sealed interface RelationCommand extends ObjectCommand {
   record RenameColumn(long table, String from, String to) implements RelationCommand {
     @Override
     public Catalog change(Catalog catalog, Revision revision) {
-      Table found = catalog.table(table);
-      if (found == null) {
-        throw CatalogCommit.conflict("it has been dropped");
-      }
-      return catalog.with(Relations.renameColumn(found, from, to), revision.version());
+      return catalog.with(
+          Relations.renameColumn(existing(catalog, table), from, to), revision.version());
     }
+  }
+
+  /** Sets some of {@link Table#options}, and removes others. */
+  record SetOptions(long table, Map<String, String> set, List<String> reset)
+      implements RelationCommand {
+    @Override
+    public Catalog change(Catalog catalog, Revision revision) {
+      return catalog.with(existing(catalog, table).withOptions(set, reset), revision.version());
+    }
+  }
+
+  private static Table existing(Catalog catalog, long table) {
+    Table found = catalog.table(table);
+    if (found == null) {
+      throw CatalogCommit.conflict("it has been dropped");
+    }
+    return found;
   }
 
   /** Adds a line to the {@link ChangeLog}. */

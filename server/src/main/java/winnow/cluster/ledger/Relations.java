@@ -168,7 +168,7 @@ public final class Relations {
     requireFree(catalog, to);
     Table table = catalog.table(id);
     return table != null
-        ? catalog.with(new Table(id, to, table.fields(), table.key()), catalog.version())
+        ? catalog.with(table.withName(to), catalog.version())
         : catalog.with(Objects.requireNonNull(catalog.views().get(id)).as(to, revision));
   }
 
@@ -185,7 +185,7 @@ public final class Relations {
     List<Field> fields = new ArrayList<>(table.fields());
     fields.set(
         position, new Field(to, fields.get(position).type(), fields.get(position).notNull()));
-    return new Table(table.id(), table.name(), fields, table.key());
+    return table.withFields(fields);
   }
 
   /** For a command whose statement has found the relation, so that its absence is a conflict. */

@@ -1,6 +1,7 @@
 package winnow.cluster.ledger;
 
 import java.util.List;
+import java.util.Map;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 
@@ -18,7 +19,8 @@ public sealed interface StagingCommand extends CatalogCommand {
    * @param owner the node whose transaction makes it
    * @param token tells it from the owner's others
    */
-  record Stage(int owner, long token, List<Field> fields, List<Integer> key)
+  record Stage(
+      int owner, long token, List<Field> fields, List<Integer> key, Map<String, String> options)
       implements StagingCommand {
     public String name() {
       return "\0" + owner + "/" + token;
@@ -26,7 +28,7 @@ public sealed interface StagingCommand extends CatalogCommand {
 
     @Override
     public LedgerState apply(LedgerState state) {
-      return CatalogCommand.add(state, new Table(state.index(), name(), fields, key));
+      return CatalogCommand.add(state, new Table(state.index(), name(), fields, key, options));
     }
   }
 
@@ -34,7 +36,7 @@ public sealed interface StagingCommand extends CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       Table staged = CatalogCommand.find(state, table);
-      return CatalogCommand.add(state, new Table(table, name, staged.fields(), staged.key()));
+      return CatalogCommand.add(state, staged.withName(name));
     }
   }
 

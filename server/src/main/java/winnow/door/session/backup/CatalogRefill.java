@@ -61,7 +61,10 @@ public final class CatalogRefill {
       WinnowException.await(
           CompletableFuture.allOf(
               tables.stream()
-                  .map(t -> new CatalogCommand.CreateTable(t.name(), t.fields(), t.key()))
+                  .map(
+                      t ->
+                          new CatalogCommand.CreateTable(
+                              t.name(), t.fields(), t.key(), t.options()))
                   .map(create -> propose(ledger, new RestorationCommand.Within(backup, create)))
                   .toArray(CompletableFuture[]::new)));
     }

@@ -64,6 +64,7 @@ public final class Definitions {
       case Statement.CreateView create -> relations.createView(create);
       case Statement.DropRelations drop -> relations.drop(drop);
       case Statement.AddColumns add -> relations.addColumns(add);
+      case Statement.AlterOptions alter -> relations.alterOptions(alter);
       case Statement.AddIndex add -> relations.addIndex(add);
       case Statement.Rename rename -> relations.rename(rename);
       case Statement.CreateRole create -> roles.createRole(create);

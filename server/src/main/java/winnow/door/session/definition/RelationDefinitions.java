@@ -36,12 +36,14 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
     String name = create.name();
     if (isFree(name, create.ifNotExists())) {
       checkWidth(create.fields().size());
+      Table bare = new Table(0, name, create.fields(), create.key());
+      Map<String, String> options = TableOptionRules.stored(bare, create.options(), List.of());
       // What the transaction itself has renamed or dropped is not another connection's new table.
       boolean yields =
           create.ifNotExists() && Relations.fields(edit.state().catalog(), name) == null;
       edit.changes()
           .add(
-              new CatalogCommand.CreateTable(name, create.fields(), create.key()),
+              new CatalogCommand.CreateTable(name, create.fields(), create.key(), options),
               name,
               yields ? SqlState.DUPLICATE_TABLE : null);
     }
@@ -211,6 +213,18 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
                 table.name(),
                 column.ifNotExists() ? exists : null);
       }
+    }
+    return "ALTER TABLE";
+  }
+
+  String alterOptions(Statement.AlterOptions alter) {
+    edit.relyOnRelation(alter.table());
+    if (exists(alter.table(), false, alter.ifExists())) {
+      Table table = table(alter.table());
+      alter.set().keySet().forEach(TableOptionRules::requireChangeable);
+      alter.reset().forEach(TableOptionRules::requireChangeable);
+      Map<String, String> set = TableOptionRules.stored(table, alter.set(), alter.reset());
+      edit.add(new RelationCommand.SetOptions(table.id(), set, alter.reset()), table.name(), null);
     }
     return "ALTER TABLE";
   }

@@ -3,6 +3,8 @@ package winnow.door.session.syntax;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import winnow.door.session.syntax.Statement.Definition;
 import winnow.query.sql.syntax.Lexer;
 import winnow.query.sql.syntax.Sql;
@@ -86,6 +88,11 @@ record DefinitionGrammar(Tokens in) {
   }
 
   private Map<String, String> options() {
+    return options(in, Set.of("round", "tls", "enabled")::contains);
+  }
+
+  /** Options in parentheses, by lower-case name. */
+  static Map<String, String> options(Tokens in, Predicate<String> mayLackValue) {
     Map<String, String> options = new HashMap<>();
     in.expect('(');
     do {
@@ -93,8 +100,7 @@ record DefinitionGrammar(Tokens in) {
       in.accept('=');
       // As in PostgreSQL, an option without a value is true.
       boolean bare = in.lexer().is(',') || in.lexer().is(')');
-      in.require(
-          !bare || option.equals("round") || option.equals("tls") || option.equals("enabled"));
+      in.require(!bare || mayLackValue.test(option));
       in.require(options.put(option, bare ? "true" : in.value()) == null);
     } while (in.accept(','));
     in.expect(')');

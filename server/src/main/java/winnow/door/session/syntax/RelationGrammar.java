@@ -3,6 +3,7 @@ package winnow.door.session.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
@@ -23,7 +24,7 @@ final class RelationGrammar {
   private static final int MAX_VIEW_BYTES = 1 << 18;
   private static final String CONSTRAINTS = "The constraints are NOT NULL and one PRIMARY KEY.";
   private static final String ALTERATIONS =
-      "A table can be renamed, and its columns can be added or renamed.";
+      "A table can be renamed, its columns can be added or renamed, and its options can be set.";
 
   private final Tokens in;
   private List<String> key = List.of();
@@ -100,23 +101,28 @@ final class RelationGrammar {
       in.expect(')');
     }
     acceptKey();
+    Map<String, String> options = in.accept("with") ? options() : Map.of();
     if (in.accept("as")) {
       refuseDefault();
       Tokens rest = new Tokens(Script.query(in.rest()));
       String query = query(rest);
       boolean withData = rest.accept("with", "data") || !rest.accept("with", "no", "data");
       rest.expect(Sort.END);
-      return new Statement.CreateTableAs(name, columns, key, ifNotExists, query, withData);
+      return new Statement.CreateTableAs(name, columns, key, options, ifNotExists, query, withData);
     }
     if (!in.atEnd() || columns.isEmpty()) {
       throw in.unsupportedHere("CREATE TABLE ... ", null);
     }
     List<Field> fields = columns.stream().map(RelationGrammar::typed).toList();
     if (timeHasDefault && key.isEmpty() && FlywayHistory.is(fields)) {
-      return TableShapes.table(name, fields, List.of(FlywayHistory.KEY), ifNotExists);
+      return TableShapes.table(name, fields, List.of(FlywayHistory.KEY), options, ifNotExists);
     }
     refuseDefault();
-    return TableShapes.table(name, fields, key, ifNotExists);
+    return TableShapes.table(name, fields, key, options, ifNotExists);
+  }
+
+  private Map<String, String> options() {
+    return DefinitionGrammar.options(in, _ -> true);
   }
 
   /** A column, or none for a key. */
@@ -199,6 +205,13 @@ final class RelationGrammar {
       in.expect("to");
       return new Statement.Rename(
           false, name, ifExists, column, TableShapes.columnName(in.identifier()));
+    }
+    if (in.sees("set", "(")) {
+      in.expect("set");
+      return new Statement.AlterOptions(name, ifExists, options(), List.of());
+    } else if (in.accept("reset")) {
+      return new Statement.AlterOptions(
+          name, ifExists, Map.of(), in.inParentheses(in::identifiers));
     }
     if (in.sees("add", "constraint") && in.peek(3).is("primary")) {
       in.expect("add", "constraint");

@@ -39,7 +39,13 @@ public sealed interface Statement {
   /** A change to tables, roles, subscriptions or the cluster. */
   sealed interface Definition extends Statement {}
 
-  record CreateTable(String name, List<Field> fields, List<Integer> key, boolean ifNotExists)
+  /** The options are as they were written, by lower-case name. */
+  record CreateTable(
+      String name,
+      List<Field> fields,
+      List<Integer> key,
+      Map<String, String> options,
+      boolean ifNotExists)
       implements Definition {}
 
   /** A definition, and its text for the log of changes, which has no password. */
@@ -54,6 +60,7 @@ public sealed interface Statement {
       String name,
       List<ColumnDefinition> columns,
       List<String> key,
+      Map<String, String> options,
       boolean ifNotExists,
       String query,
       boolean withData)
@@ -91,6 +98,10 @@ public sealed interface Statement {
       implements Definition {}
 
   record AddColumns(String table, boolean ifExists, List<NewColumn> columns)
+      implements Definition {}
+
+  /** ALTER TABLE ... SET or RESET, of options by lower-case name. */
+  record AlterOptions(String table, boolean ifExists, Map<String, String> set, List<String> reset)
       implements Definition {}
 
   /** ALTER TABLE ... ADD PRIMARY KEY, or without a key CREATE INDEX. See {@link FlywayHistory}. */

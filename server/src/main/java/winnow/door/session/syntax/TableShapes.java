@@ -3,6 +3,7 @@ package winnow.door.session.syntax;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import winnow.base.row.Field;
 import winnow.base.row.Kind;
@@ -27,7 +28,11 @@ public final class TableShapes {
   private TableShapes() {}
 
   static Statement.CreateTable table(
-      String name, List<Field> columns, List<String> key, boolean ifNotExists) {
+      String name,
+      List<Field> columns,
+      List<String> key,
+      Map<String, String> options,
+      boolean ifNotExists) {
     List<Field> fields =
         columns.stream()
             .map(
@@ -36,7 +41,8 @@ public final class TableShapes {
                         ? new Field(field.name(), field.type(), true)
                         : field)
             .toList();
-    return new Statement.CreateTable(name, fields, keyPositions(name, fields, key), ifNotExists);
+    return new Statement.CreateTable(
+        name, fields, keyPositions(name, fields, key), options, ifNotExists);
   }
 
   /** The table for a query that has these columns. */
@@ -56,7 +62,7 @@ public final class TableShapes {
               given.type() != null ? given.type() : holding(field),
               given.notNull()));
     }
-    return table(create.name(), fields, create.key(), create.ifNotExists());
+    return table(create.name(), fields, create.key(), create.options(), create.ifNotExists());
   }
 
   /** A type for a query's column that rounds none of its values. */

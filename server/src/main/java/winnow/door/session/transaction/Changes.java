@@ -78,7 +78,8 @@ public final class Changes implements AutoCloseable {
     }
     CatalogCommand kept =
         command instanceof CreateTable create
-            ? new Publish(stage(create.fields(), create.key()).id(), create.name())
+            ? new Publish(
+                stage(create.fields(), create.key(), create.options()).id(), create.name())
             : command;
     int position = 0;
     if (command instanceof AddColumn add) {
@@ -123,8 +124,8 @@ public final class Changes implements AutoCloseable {
   }
 
   /** A hidden table that lasts as long as the transaction, unless a change publishes it. */
-  Table stage(List<Field> fields, List<Integer> key) {
-    staged.add(node.staged().stage(fields, key));
+  Table stage(List<Field> fields, List<Integer> key, Map<String, String> options) {
+    staged.add(node.staged().stage(fields, key, options));
     return staged.getLast();
   }
 
@@ -190,7 +191,10 @@ public final class Changes implements AutoCloseable {
     if (change.step.command() instanceof Publish publish) {
       Table own = real.table(publish.table());
       boolean same =
-          own != null && own.fields().equals(existing.fields()) && own.key().equals(existing.key());
+          own != null
+              && own.fields().equals(existing.fields())
+              && own.key().equals(existing.key())
+              && own.options().equals(existing.options());
       if (same) {
         adopted.put(publish.table(), existing.id());
       }

@@ -188,7 +188,7 @@ final class Commit {
       propose(commit);
       return 0;
     }
-    marker = marker == null ? changes.stage(MARKER, List.of(0)) : marker;
+    marker = marker == null ? changes.stage(MARKER, List.of(0), Map.of()) : marker;
     List<Step> all = new ArrayList<>(steps);
     all.add(new Step(new CatalogCommand.DropTable(marker.id()), null));
     RowWrite.Part row = RowWrite.Part.of(marker, Batch.of(LongColumn.of(0)));

@@ -226,7 +226,7 @@ final class RowCommit {
   private static Table firstColumns(Table table, int columns) {
     return columns == table.fields().size()
         ? table
-        : new Table(table.id(), table.name(), table.fields().subList(0, columns), table.key());
+        : table.withFields(table.fields().subList(0, columns));
   }
 
   /** What sending these chunks brings into the heap. */

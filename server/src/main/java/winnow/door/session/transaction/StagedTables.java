@@ -40,8 +40,9 @@ public final class StagedTables {
   }
 
   /** Makes a hidden table, which stays until it is released. Blocks. */
-  Table stage(List<Field> fields, List<Integer> key) {
-    var stage = new StagingCommand.Stage(ledger.self(), tokens.incrementAndGet(), fields, key);
+  Table stage(List<Field> fields, List<Integer> key, Map<String, String> options) {
+    var stage =
+        new StagingCommand.Stage(ledger.self(), tokens.incrementAndGet(), fields, key, options);
     wanted.add(stage.name());
     try {
       long id = WinnowException.await(ledger.propose(stage));

@@ -1,0 +1,36 @@
+package winnow.base.row;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What CREATE TABLE ... WITH and ALTER TABLE ... SET can say of a table. */
+public enum TableOption {
+  VERSION_COLUMN,
+  CANCEL_COLUMN;
+
+  private final String sqlName = name().toLowerCase(Locale.ROOT);
+
+  /** Its name in SQL, and in {@link Table#options}. */
+  public String sqlName() {
+    return sqlName;
+  }
+
+  /** Whether it names a column. That is stored by its position, which a rename leaves alone. */
+  public boolean namesColumn() {
+    return sqlName.endsWith("_column");
+  }
+
+  /** Whether only CREATE TABLE can give it, since a change would change past answers. */
+  public boolean isFixed() {
+    return this == VERSION_COLUMN || this == CANCEL_COLUMN;
+  }
+
+  public static @Nullable TableOption named(String sqlName) {
+    for (TableOption option : values()) {
+      if (option.sqlName.equals(sqlName)) {
+        return option;
+      }
+    }
+    return null;
+  }
+}
