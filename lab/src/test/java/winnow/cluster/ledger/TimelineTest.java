@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
 import winnow.base.host.Settings;
 import winnow.base.wire.Codec;
 import winnow.base.wire.Envelope;
@@ -111,20 +110,6 @@ class TimelineTest {
     assertThat(state.timeline().recent())
         .extracting(Stamp::lastMillis)
         .containsExactly(1_000L, 2_000L, 3_000L);
-  }
-
-  @Test
-  void rowsBehindASlowEntryArriveWhenTheyAreNumbered() {
-    world.addNodes(1);
-    Timeline timeline =
-        Timeline.EMPTY
-            .afterStep(new WatermarkObservation(0, 0, 1_000), order(0, 0), 10, true)
-            .afterStep(new WatermarkObservation(0, 0, 2_000), order(10, 10), 20, true);
-    long early = 2_000 - timeline.recent().getLast().firstMillis();
-
-    KnownBug.shows(
-        "too early",
-        () -> assertThat(early).as("too early").isLessThanOrEqualTo(Timeline.GRAIN_MILLIS));
   }
 
   @Test

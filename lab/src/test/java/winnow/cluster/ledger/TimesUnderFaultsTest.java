@@ -3,10 +3,14 @@ package winnow.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +25,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
+import winnow.cluster.ledger.OrderCommand.Step;
 import winnow.cluster.time.AgreedTime;
 import winnow.cluster.time.Stamps;
 import winnow.node.DataPath;
@@ -42,6 +47,7 @@ class TimesUnderFaultsTest {
   private List<SimNode> nodes;
   private Table table;
   private long firstClockOffMillis;
+  private long proposalDelayMillis;
   private long nextId;
   private Consumer<SimNode> atNextRise;
 
@@ -136,6 +142,52 @@ class TimesUnderFaultsTest {
     assertThat(lastRefusedMillis()).isLessThan(world.nowMillis() - 3_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {700, 1_200})
+  void rowsBehindASlowEntryArriveWhenTheyAreNumbered(long delayMillis) {
+    start(1, 0);
+    Map<Long, Long> numberedMillis = new HashMap<>();
+    observeSteps(
+        (step, before) -> {
+          long seq = before.order().numbered();
+          if (world.consensus().state().order().numbered() > seq) {
+            numberedMillis.put(seq, step.observation().nowMillis());
+          }
+        });
+    proposalDelayMillis = delayMillis;
+    feed(5_000);
+    long sent = nextId;
+    feed(10_000);
+
+    assertThat(world.consensus().state().watermark()).isGreaterThanOrEqualTo(sent);
+    assertThat(numberedMillis)
+        .isNotEmpty()
+        .allSatisfy(
+            (seq, millis) ->
+                assertThat(reader().ofRow(seq).firstMillis())
+                    .isBetween(millis - Timeline.GRAIN_MILLIS, millis));
+  }
+
+  @Test
+  void aStepThat050LoggedBehindASlowEntryKeepsItsRowsAndTheirTime() {
+    start(1, 0);
+    List<Long> earlyMillis = new ArrayList<>();
+    observeSteps(
+        (step, before) -> {
+          Step old =
+              new Step(step.coverage(), step.numbering(), step.seal(), step.observation(), false);
+          LedgerState after = old.apply(before);
+          if (after.order().numbered() > before.order().numbered()) {
+            Stamp stamp = after.timeline().recent().getLast();
+            earlyMillis.add(step.observation().nowMillis() - stamp.firstMillis());
+          }
+        });
+    proposalDelayMillis = 700;
+    feed(10_000);
+
+    assertThat(earlyMillis).anyMatch(millis -> millis > Timeline.GRAIN_MILLIS);
+  }
+
   @Test
   void aSightAsTheLastReleaseLoggedItLeavesNoGap() {
     record Logged(long watermark, long sinceMillis, long nowMillis) {}
@@ -180,7 +232,8 @@ class TimesUnderFaultsTest {
         new World(
             seed,
             new Settings(Map.of()),
-            (host, ledger) -> writers.put(host, DataPath.start(withClock(host), ledger).ingest()));
+            (host, ledger) ->
+                writers.put(host, DataPath.start(withClock(host), delayed(ledger)).ingest()));
     world.runFor(2 * HOUR);
     nodes = world.addNodes(3);
     world.consensus().commit(new MemberCommand.SetVoters(List.of(1, 2, 3)));
@@ -201,6 +254,35 @@ class TimesUnderFaultsTest {
         world.after(0, () -> fault.accept(world.consensus().leader()));
       }
     }
+  }
+
+  /** Tells of each committed step, and of the state before it. */
+  private void observeSteps(BiConsumer<Step, LedgerState> observer) {
+    var latest = new AtomicReference<>(world.consensus().state());
+    world
+        .consensus()
+        .observe(
+            (command, state) -> {
+              LedgerState before = latest.getAndSet(state);
+              if (command instanceof Step step) {
+                observer.accept(step, before);
+              }
+            });
+  }
+
+  private Ledger delayed(Ledger ledger) {
+    return (Ledger)
+        Proxy.newProxyInstance(
+            Ledger.class.getClassLoader(),
+            new Class<?>[] {Ledger.class},
+            (_, method, arguments) -> {
+              if (proposalDelayMillis == 0 || !method.getName().equals("propose")) {
+                return method.invoke(ledger, arguments);
+              }
+              var due = new CompletableFuture<Command>();
+              world.after(proposalDelayMillis, () -> due.complete((Command) arguments[0]));
+              return due.thenCompose(ledger::propose);
+            });
   }
 
   private Host withClock(SimHost host) {

@@ -82,14 +82,35 @@ public sealed interface OrderCommand extends Command {
    * the timeline.
    *
    * @param seal whether the tail then becomes a round
+   * @param onlyOnTime whether it leaves its rows to a later entry if their stamp would be {@link
+   *     Timeline#isEarlyFor too early}. The entries of releases up to 0.5.0 do not.
    */
   record Step(
-      List<Coverage> coverage, Numbering numbering, boolean seal, WatermarkObservation observation)
+      List<Coverage> coverage,
+      Numbering numbering,
+      boolean seal,
+      WatermarkObservation observation,
+      boolean onlyOnTime)
       implements OrderCommand {
+    public Step(
+        List<Coverage> coverage,
+        Numbering numbering,
+        boolean seal,
+        WatermarkObservation observation) {
+      this(coverage, numbering, seal, observation, true);
+    }
+
     @Override
     public LedgerState apply(LedgerState state) {
+      LedgerState next = apply(state, numbering);
+      return onlyOnTime && next.timeline().isEarlyFor(observation)
+          ? apply(state, Numbering.NONE)
+          : next;
+    }
+
+    private LedgerState apply(LedgerState state, Numbering rows) {
       NextRound round = new NextRound(cover(state, coverage));
-      round.add(numbering);
+      round.add(rows);
       LedgerState next = round.finish(seal);
       return next.with(
           state

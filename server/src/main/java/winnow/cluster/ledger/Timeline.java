@@ -65,6 +65,16 @@ public record Timeline(long pages, List<Stamp> recent) {
   }
 
   /**
+   * Whether the last stamp began over a grain before the leader made its entry. The clock stands
+   * still for an entry that was made before the leader saw the watermark's latest rise, as it is
+   * behind a slow commit.
+   */
+  boolean isEarlyFor(WatermarkObservation observation) {
+    Stamp last = recent.getLast();
+    return !last.isBlind() && observation.nowMillis() > last.firstMillis() + GRAIN_MILLIS;
+  }
+
+  /**
    * Marks the start of the time in which the watermark may have risen unseen. If that was short,
    * the rise joins this stamp, and so is as precise as any other.
    */

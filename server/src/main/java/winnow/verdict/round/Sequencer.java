@@ -23,6 +23,7 @@ import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.OrderCommand;
 import winnow.cluster.ledger.OrderCommand.Numbering;
 import winnow.cluster.ledger.Round;
+import winnow.cluster.ledger.WatermarkObservation;
 import winnow.verdict.round.credit.Accounts;
 import winnow.verdict.round.credit.Grants;
 
@@ -304,18 +305,18 @@ public final class Sequencer {
     if (!rows.isEmpty()) {
       gathering.served(now);
     }
+    WatermarkObservation observation = observer.now();
     boolean afterTail = cut != null && cut.afterTail();
     if (afterTail
         || (!coverage.isEmpty() && rows.joints().stream().anyMatch(one -> one.changes() != null))) {
       // Changes to the catalog may fill an entry. If this one is lost, a later one covers, and the
       // tail shares the next round.
       var _ =
-          ledger.propose(
-              new OrderCommand.Step(coverage, Numbering.NONE, afterTail, observer.now()));
+          ledger.propose(new OrderCommand.Step(coverage, Numbering.NONE, afterTail, observation));
       coverage = List.of();
     }
     boolean seal = cut != null && cut.seal();
-    proposal = ledger.propose(new OrderCommand.Step(coverage, rows, seal, observer.now()));
+    proposal = ledger.propose(new OrderCommand.Step(coverage, rows, seal, observation));
     proposal.whenComplete((_, _) -> loop.execute(() -> rest(pace)));
     wakeAt(now + patienceMillis);
   }
