@@ -90,7 +90,7 @@ class KeptJoinsTest {
         new Bindings(Bindings.NONE.arguments(), 0, "UTC", 0, statementMicros, Map.of());
     Fragment fragment = new Fragment(join, bindings, List.of(List.of(KEYS)));
     KeptJoins.OfRead joins =
-        kept.borrow(new ScanRequest(read, 0, 0, 0, fragment, List.of(), 0, 0, 0));
+        kept.borrow(new ScanRequest(read, 0, 0, 0, 0, fragment, List.of(), 0, 0, 0));
     try (Execution turn = joins.openTurn(workspace)) {
       List<Batch> pairs = new ArrayList<>();
       Streams.drain(turn.run(joins.fragment().plan(), this::open), pairs::add);

@@ -131,7 +131,7 @@ class RelayTest {
     Plan partial = new Plan.Aggregate(scan, List.of(), List.of(countOf(id)), Plan.Phase.PARTIAL);
     ReadPlan all = stage.plan(watermark, scan);
     ReadPlan plan =
-        new ReadPlan(all.ledgerIndex(), firstSeq, all.watermark(), all.table(), all.parts());
+        new ReadPlan(all.ledgerIndex(), firstSeq, 0, all.watermark(), all.table(), all.parts());
     return stage.readsOf(stage.world.member(1)).open(plan, Fragment.of(partial, Bindings.NONE));
   }
 

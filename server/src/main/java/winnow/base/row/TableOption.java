@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 /** What CREATE TABLE ... WITH and ALTER TABLE ... SET can say of a table. */
 public enum TableOption {
   VERSION_COLUMN,
-  CANCEL_COLUMN;
+  CANCEL_COLUMN,
+  RETENTION,
+  EXPIRE_AFTER_BACKUP;
 
   private final String sqlName = name().toLowerCase(Locale.ROOT);
 

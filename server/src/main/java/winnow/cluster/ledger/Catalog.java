@@ -11,6 +11,7 @@ import winnow.cluster.ledger.catalog.CatalogObjects;
 import winnow.cluster.ledger.catalog.GrantSet;
 import winnow.cluster.ledger.catalog.ObjectSet;
 import winnow.cluster.ledger.catalog.PastNames;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.cluster.ledger.catalog.StoredSubscription;
 import winnow.cluster.ledger.old.OldCatalog;
@@ -67,6 +68,10 @@ public record Catalog(
   /** The table with this id, or null once it is dropped. */
   public @Nullable Table table(long id) {
     return byId.get(id);
+  }
+
+  public RowFloor floorOf(long table) {
+    return objects.lifetimeOf(table).floor();
   }
 
   public ObjectSet<View> views() {

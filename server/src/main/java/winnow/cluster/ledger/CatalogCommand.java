@@ -18,6 +18,7 @@ public sealed interface CatalogCommand extends Command
         CatalogCommand.SetProperty,
         CatalogCommand.ReplaceProperty,
         CatalogCommand.Require,
+        LifetimeCommand,
         ObjectCommand,
         OldRelationCommand,
         StagingCommand {

@@ -58,7 +58,9 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
     }
   }
 
-  /** The ids of the tables and views whose names, columns or queries these steps may change. */
+  /**
+   * The ids of the tables and views whose names, columns, queries or floors these steps may change.
+   */
   public static SortedSet<Long> relations(List<Step> steps) {
     SortedSet<Long> ids = new TreeSet<>();
     for (Step step : steps) {
@@ -70,6 +72,7 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
         case RelationCommand.RemoveView remove -> ids.add(remove.view());
         case RelationCommand.SetName rename -> ids.add(rename.relation());
         case RelationCommand.RenameColumn rename -> ids.add(rename.table());
+        case LifetimeCommand.Expire expire -> ids.add(expire.table());
         default -> {}
       }
     }

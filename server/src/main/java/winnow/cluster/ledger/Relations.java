@@ -19,6 +19,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.catalog.ObjectSet;
 import winnow.cluster.ledger.catalog.Revision;
+import winnow.cluster.ledger.catalog.TableLifetime;
 
 /**
  * The rules that tie tables, views and their grants together. Tables and views share one set of
@@ -150,7 +151,9 @@ public final class Relations {
     return released.with(released.objects().withViews(catalog.views().without(id)));
   }
 
-  /** Ends the grants of a relation that is about to be dropped, which no view may read. */
+  /**
+   * Ends the grants and rules of a relation that is about to be dropped, which no view may read.
+   */
   static Catalog release(Catalog catalog, long id, String name) {
     List<View> readers = readers(catalog, id);
     if (!readers.isEmpty()) {
@@ -160,7 +163,9 @@ public final class Relations {
               .formatted(name, readers.getFirst().name()),
           "Use DROP ... CASCADE to drop the dependent views too.");
     }
-    return catalog.with(catalog.grants().withoutAllOf(id));
+    return catalog
+        .with(catalog.objects().with(id, TableLifetime.ENDLESS))
+        .with(catalog.grants().withoutAllOf(id));
   }
 
   static Catalog rename(Catalog catalog, long id, String to, Revision revision) {

@@ -22,8 +22,9 @@ import winnow.query.read.Pushdown;
 import winnow.query.read.ReadPlan;
 
 /**
- * Remembers partial aggregates. What a fragment makes of the rows below a watermark never changes,
- * so a repeat at a later watermark reads only the rows in between, and no entry is ever stale.
+ * Remembers partial aggregates. What a fragment makes of the rows from a floor to a watermark never
+ * changes, so a repeat at a later watermark reads only the rows in between, and no entry is ever
+ * stale.
  */
 final class AggregateCache {
   /** The first rows of a plan, and the candidates from which later ones can be found. */
@@ -56,7 +57,7 @@ final class AggregateCache {
         || !keeps(query, partial, fragment.scan())) {
       return readFrom.apply(0);
     }
-    Question question = new Question(partial, query.zone(), false);
+    Question question = question(query, partial, fragment.scan(), false);
     Version local = own.find(question, query.watermark());
     if (local != null) {
       hits.increment();
@@ -111,7 +112,7 @@ final class AggregateCache {
       Found found = find.apply(null);
       return found == null ? null : found.rows;
     }
-    Question question = new Question(plan, query.zone(), false);
+    Question question = question(query, plan, scan, false);
     Version local = own.find(question, query.watermark());
     if (local != null && stands(local, query, scan)) {
       hits.increment();
@@ -129,7 +130,7 @@ final class AggregateCache {
       }
       query.ticket().need(Ticket.Size.LARGE);
       misses.increment();
-      List<Batch> rows = amongCandidates(query, new Question(plan, query.zone(), true), find);
+      List<Batch> rows = amongCandidates(query, question(query, plan, scan, true), find);
       making.offer(rows == null ? null : keep(question, Version.at(query.watermark(), rows, null)));
       return rows;
     }
@@ -148,6 +149,10 @@ final class AggregateCache {
       }
       return found.rows;
     }
+  }
+
+  private static Question question(Query query, Plan plan, Plan.Scan scan, boolean candidates) {
+    return new Question(plan, query.zone(), query.floorOf(scan).at(query.watermark()), candidates);
   }
 
   private static boolean stands(Version known, Query query, Plan.Scan scan) {
@@ -180,6 +185,7 @@ final class AggregateCache {
    */
   static boolean keeps(Query query, Plan plan, Plan.Scan scan) {
     return query.usesCache()
+        && query.floorOf(scan).isWholeAt(query.watermark())
         && !Pushdown.of(scan).follows()
         && !Plans.has(plan, AggregateCache::roundsAsItMerges)
         && !Plans.anyExpr(plan, Typing::isVolatile)

@@ -39,7 +39,8 @@ final class ComparedKeeping {
   /**
    * Returns whether every holder that seems to be up has kept them all.
    *
-   * @param findings each loser's extent and offset, and whether it differs
+   * @param findings each loser's extent and offset, and whether it differs, or NULL if its winner
+   *     has expired
    */
   boolean keep(Batches findings) {
     try (findings;
@@ -50,6 +51,9 @@ final class ComparedKeeping {
         long[] offsets = Vectors.longs(batch.column(1));
         long[] differs = Vectors.longs(batch.column(2));
         for (int row = 0; row < batch.rows(); row++) {
+          if (batch.column(2).isNull(row)) {
+            continue;
+          }
           ComparedLosers found = byExtent.computeIfAbsent(extents[row], _ -> ComparedLosers.none());
           (differs[row] != 0 ? found.differing() : found.same()).add((int) offsets[row]);
           if (++losers * LOSER_BYTES + byExtent.size() * EXTENT_BYTES > MAX_BYTES && !send()) {

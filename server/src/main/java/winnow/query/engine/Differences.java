@@ -9,19 +9,25 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.rows.segment.Values;
+import winnow.verdict.shard.KeyLookup;
 
 /** Compares some losers with their winners. For one use. */
 final class Differences {
   private final Batch losers;
+  private final long[] winners;
 
   // The losers of each winner, as chains of their rows that end in -1.
   private final long[] seqs;
   private final int[] firsts;
   private final int[] next;
 
-  /** The losers have the columns that are compared, in the table's form. */
+  /**
+   * The losers have the columns that are compared, in the table's form. An expired winner is
+   * absent, and its losers' answer is NULL.
+   */
   Differences(Batch losers, long[] winners) {
     this.losers = losers;
+    this.winners = winners;
 
     seqs = Arrays.stream(winners).sorted().distinct().toArray();
     firsts = new int[seqs.length];
@@ -51,10 +57,15 @@ final class Differences {
         }
       }
     }
+    boolean[] expired = paired == losers.rows() ? null : new boolean[losers.rows()];
+    for (int row = 0; expired != null && row < expired.length; row++) {
+      expired[row] = winners[row] == KeyLookup.ABSENT;
+      paired += expired[row] ? 1 : 0;
+    }
     if (paired != losers.rows()) {
       throw noWinner(table);
     }
-    return LongColumn.of(differs);
+    return new LongColumn(differs, expired, differs.length);
   }
 
   private int firstLoserOf(long seq) {

@@ -87,7 +87,9 @@ final class ExcludedRows {
    */
   static Plan spread(Query query, Plan.Scan scan) {
     ExcludedRows rows = new ExcludedRows(query, scan);
-    boolean locates = scan.columns().contains(Plan.Scan.WINNER_SEQ);
+    // A kept finding does not say whether the winner has expired since.
+    boolean locates =
+        scan.columns().contains(Plan.Scan.WINNER_SEQ) || query.floorOf(scan).seq() > 0;
     boolean gains = !locates || scan.filter().conjuncts().stream().anyMatch(rows::isDiffers);
     return gains && rows.keepCompared() && !locates ? rows.asKept() : rows.withAllWinners();
   }

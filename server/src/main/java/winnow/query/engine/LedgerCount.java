@@ -41,6 +41,7 @@ final class LedgerCount {
     long table = scan.table().id();
     Segments.Sums sums = state.extents().sumsOf(table);
     if (fromSeq > 0
+        || query.floorOf(scan).seq() > 0
         || sums.segments() < MIN_SEGMENTS
         || !countsAllRows(fragment)
         || !state.extents().holderSets().stream()

@@ -13,6 +13,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.exec.Execution;
 import winnow.query.exec.PlanWeight;
 import winnow.query.exec.memory.QueryTask;
@@ -21,6 +22,7 @@ import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.read.ExpiredRows;
 import winnow.query.read.Fragment;
 import winnow.query.read.ReadPlan;
 import winnow.query.sql.Schemas;
@@ -151,6 +153,10 @@ final class Query {
         ReadPlan.of(shared.reads().volumes(), state(), fromSeq, watermark(), scan));
   }
 
+  RowFloor floorOf(Plan.Scan scan) {
+    return state().catalog().floorOf(scan.table().id());
+  }
+
   RowEstimate estimate(Plan.Scan scan) {
     return estimates.computeIfAbsent(scan, _ -> RowEstimate.of(this, scan));
   }
@@ -164,7 +170,11 @@ final class Query {
   /** Where the winners of some keys are, at the query's watermark. */
   KeyLookup.Winners winners(long table, BytesColumn keys) {
     ReadPlan.requireReadable(state(), watermark(), table);
-    return WinnowException.await(shared.keys().find(state(), watermark(), table, keys));
+    return ExpiredRows.hide(
+        state(),
+        watermark(),
+        table,
+        WinnowException.await(shared.keys().find(state(), watermark(), table, keys)));
   }
 
   /** What a fragment makes on the holders. It is closed with the query, if not before. */

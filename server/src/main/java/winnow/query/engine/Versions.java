@@ -20,7 +20,7 @@ final class Versions {
   private static final long VERSION_MILLIS = 250;
 
   /** With {@code candidates}, it asks for the groups among which the plan's top ones were found. */
-  record Question(Plan plan, String zone, boolean candidates) {}
+  record Question(Plan plan, String zone, long floor, boolean candidates) {}
 
   /**
    * What a plan makes at every watermark from {@code from} to {@code watermark}.

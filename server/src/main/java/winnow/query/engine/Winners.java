@@ -23,6 +23,7 @@ import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.read.ExpiredRows;
 import winnow.query.read.Fragment;
 import winnow.query.read.ReadPlan;
 import winnow.query.read.Reads;
@@ -85,11 +86,14 @@ record Winners(Ledger ledger, KeyLookup keys, Reads reads) implements WinnerSour
     int placeAt = losers.columns().size() - Plan.Locate.PLACE.size();
     IntFunction<LongStream> place =
         i -> Arrays.stream(Vectors.longs(losers.column(placeAt + i)), 0, losers.rows());
-    KeyLookup.Winners winners =
+    KeyLookup.Winners located =
         new KeyLookup.Winners(
             place.apply(0).toArray(),
             place.apply(1).toArray(),
             place.apply(2).mapToInt(Math::toIntExact).toArray());
+    LedgerState state = ledger.state();
+    ReadPlan.requireReadable(state, execution.watermark(), table.id());
+    KeyLookup.Winners winners = ExpiredRows.hide(state, execution.watermark(), table.id(), located);
     List<Integer> columns = new ArrayList<>(plan.columns());
     columns.add(Plan.Scan.SEQ);
     Fragment scan =
@@ -98,8 +102,7 @@ record Winners(Ledger ledger, KeyLookup keys, Reads reads) implements WinnerSour
             Bindings.ofSettings(execution.priority().asSettings()));
     ReadPlan rows =
         WinnowException.await(
-            ReadPlan.of(
-                reads.volumes(), ledger.state(), execution.watermark(), table.id(), winners));
+            ReadPlan.of(reads.volumes(), state, execution.watermark(), table.id(), winners));
     Batch values = asStored(losers, placeAt - plan.columns().size(), table, plan.columns());
     try (Batches found = new PagedRows(reads.open(rows, scan), execution.scratch(), () -> {})) {
       return Vectors.beside(

@@ -75,10 +75,7 @@ final class Partners {
     if (parts.stream().anyMatch(part -> part.holders().isEmpty())) {
       return Map.of(ledger.self(), plan);
     }
-    return Shares.of(
-        new ReadPlan(plan.ledgerIndex(), plan.firstSeq(), plan.watermark(), plan.table(), parts),
-        ledger,
-        network);
+    return Shares.of(plan.with(parts), ledger, network);
   }
 
   private boolean mayUse(int node) {

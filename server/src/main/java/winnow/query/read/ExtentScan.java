@@ -233,7 +233,8 @@ final class ExtentScan implements AutoCloseable {
   }
 
   private int firstRow(Copy opened) {
-    return opened.seqs().rowsBelow(Math.max(request.firstSeq(), pipeline.pushdown().firstSeq()));
+    long wanted = Math.max(request.firstSeq(), pipeline.pushdown().firstSeq());
+    return opened.seqs().rowsBelow(Math.max(wanted, request.floor()));
   }
 
   private int endRow(Copy opened) {

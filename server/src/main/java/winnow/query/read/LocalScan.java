@@ -45,7 +45,16 @@ public final class LocalScan {
     this.plan = plan;
     ScanRequest request =
         new ScanRequest(
-            0, plan.ledgerIndex(), plan.firstSeq(), plan.watermark(), fragment, pieces, 0, 0, 0);
+            0,
+            plan.ledgerIndex(),
+            plan.firstSeq(),
+            plan.floor(),
+            plan.watermark(),
+            fragment,
+            pieces,
+            0,
+            0,
+            0);
     this.execution = shared.workspace().open(fragment.bindings());
     this.pipeline = new Pipeline(fragment, execution, shared.workspace().memoryBytes());
     this.extents = new ExtentQueue(shared, state, request, pipeline, pieces);

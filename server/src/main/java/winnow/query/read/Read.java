@@ -21,6 +21,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.read.ReadPlacement.Need;
 
 /**
@@ -245,8 +246,11 @@ public final class Read implements AutoCloseable {
       return;
     }
     LedgerState state = shared.ledger().state();
+    RowFloor floor = state.catalog().floorOf(plan.table());
     if (state.catalog().table(plan.table()) == null) {
       fail(new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped"));
+    } else if (Math.max(plan.firstSeq(), plan.floor()) < floor.freed()) {
+      fail(floor.refusal(plan.watermark()));
     } else if (shared.host().nowMillis() - stuckSinceMillis >= patienceMillis(state, stuck)) {
       fail(damage != null ? damage : unavailable(stuck));
     } else {
@@ -303,6 +307,7 @@ public final class Read implements AutoCloseable {
             id,
             plan.ledgerIndex(),
             plan.firstSeq(),
+            plan.floor(),
             plan.watermark(),
             fragment,
             pieces,

@@ -22,10 +22,11 @@ import winnow.verdict.shard.KeyLookup;
  * The rows that a read has to cover, and who holds them.
  *
  * @param firstSeq rows numbered below it are left out
+ * @param floor so are those below this, which have expired. It does not make the read a tail.
  * @param parts at most one for an extent
  */
 public record ReadPlan(
-    long ledgerIndex, long firstSeq, long watermark, long table, List<Part> parts) {
+    long ledgerIndex, long firstSeq, long floor, long watermark, long table, List<Part> parts) {
   /** Some rows of an extent, any one of whose holders may read them. The first is its home. */
   public record Part(ReadPiece piece, List<Integer> holders) {}
 
@@ -37,16 +38,19 @@ public record ReadPlan(
     Pushdown pushdown = Pushdown.of(scan);
     long firstSeq = fromSeq > 0 ? Math.max(fromSeq, pushdown.firstSeq()) : pushdown.firstSeq();
     long endSeq = Math.min(watermark, pushdown.endSeq());
+    long floor = ExpiredRows.floorFor(state, watermark, scan, pushdown, firstSeq);
+    long firstShown = Math.max(firstSeq, floor);
     return volumes
-        .overlapping(state, table, firstSeq, endSeq, times -> mayPass(times, scan, pushdown))
+        .overlapping(state, table, firstShown, endSeq, times -> mayPass(times, scan, pushdown))
         .thenApply(
             segments ->
                 new ReadPlan(
                     state.index(),
                     firstSeq,
+                    floor,
                     watermark,
                     table,
-                    partsOf(state, scan, segments, firstSeq, endSeq)));
+                    partsOf(state, scan, segments, firstShown, endSeq)));
   }
 
   private static List<Part> partsOf(
@@ -72,7 +76,7 @@ public record ReadPlan(
     return parts;
   }
 
-  private static boolean mayPass(TimeSpan times, Plan.Scan scan, Pushdown pushdown) {
+  static boolean mayPass(TimeSpan times, Plan.Scan scan, Pushdown pushdown) {
     for (Condition condition : pushdown.conditions()) {
       if (scan.mode() == Plan.Mode.WINNERS
           && condition.column() == times.column()
@@ -92,10 +96,10 @@ public record ReadPlan(
 
   /** The same read, of other rows. */
   public ReadPlan with(List<Part> others) {
-    return new ReadPlan(ledgerIndex, firstSeq, watermark, table, others);
+    return new ReadPlan(ledgerIndex, firstSeq, floor, watermark, table, others);
   }
 
-  /** The rows that the key shards named. */
+  /** The rows that the key shards named, after {@link ExpiredRows#hide}. */
   public static CompletableFuture<ReadPlan> of(
       Volumes volumes, LedgerState state, long watermark, long table, KeyLookup.Winners winners) {
     requireReadable(state, watermark, table);
@@ -114,6 +118,7 @@ public record ReadPlan(
                 new ReadPlan(
                     state.index(),
                     Pushdown.UNBOUNDED,
+                    state.catalog().floorOf(table).freed(),
                     watermark,
                     table,
                     partsAt(offsets, holders)));

@@ -11,6 +11,7 @@ import winnow.base.host.Request;
  * @param read names the read, for a {@link Cancel}
  * @param ledgerIndex an entry at which the watermark was reached, which the holder applies first
  * @param firstSeq rows numbered below it are not wanted
+ * @param floor nor are those below this, which have expired
  * @param wideBytes a larger page of very wide rows is withheld
  * @param turn how many pages this read has had from the holder
  */
@@ -18,6 +19,7 @@ record ScanRequest(
     long read,
     long ledgerIndex,
     long firstSeq,
+    long floor,
     long watermark,
     Fragment fragment,
     List<ReadPiece> pieces,
@@ -35,6 +37,7 @@ record ScanRequest(
         read,
         ledgerIndex,
         firstSeq,
+        floor,
         watermark,
         fragment,
         pieces,
@@ -45,7 +48,16 @@ record ScanRequest(
 
   ScanRequest of(List<ReadPiece> others) {
     return new ScanRequest(
-        read, ledgerIndex, firstSeq, watermark, fragment, others, pageBytes, wideBytes, turn);
+        read,
+        ledgerIndex,
+        firstSeq,
+        floor,
+        watermark,
+        fragment,
+        others,
+        pageBytes,
+        wideBytes,
+        turn);
   }
 
   long rows() {

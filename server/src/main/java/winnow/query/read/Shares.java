@@ -30,10 +30,7 @@ public final class Shares {
                               new ReadPlan.Part(
                                   Objects.requireNonNull(pieces.get(need.extent)), List.of(holder)))
                       .toList();
-              shares.put(
-                  holder,
-                  new ReadPlan(
-                      plan.ledgerIndex(), plan.firstSeq(), plan.watermark(), plan.table(), parts));
+              shares.put(holder, plan.with(parts));
             });
     return shares;
   }

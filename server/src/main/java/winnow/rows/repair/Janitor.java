@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Holding;
@@ -27,6 +28,7 @@ final class Janitor {
   private final int self;
   private final LocalStore store;
   private final ArchiveWatch archives;
+  private final Consumer<FileId> onArrival;
   private final Map<FileId, Long> sparedUntilMillis = new HashMap<>();
 
   /** The files that are not known to be segments which the ledger lists here. */
@@ -34,11 +36,13 @@ final class Janitor {
 
   private long sweepsUntilListing;
 
-  Janitor(Host host, int self, LocalStore store, ArchiveWatch archives) {
+  Janitor(
+      Host host, int self, LocalStore store, ArchiveWatch archives, Consumer<FileId> onArrival) {
     this.host = host;
     this.self = self;
     this.store = store;
     this.archives = archives;
+    this.onArrival = onArrival;
   }
 
   /** Keeps a file that is being fetched, which the ledger does not list here yet. */
@@ -69,6 +73,7 @@ final class Janitor {
           .shelf()
           .takeArrivals(
               file -> {
+                onArrival.accept(file);
                 if (!settle(state, file)) {
                   watched.add(file);
                 }

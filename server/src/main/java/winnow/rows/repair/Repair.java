@@ -64,6 +64,8 @@ public final class Repair {
   private final Janitor janitor;
   private final ArchiveWatch archives;
   private final Archiver archiver;
+  private final StubCutter stubs;
+  private final ExpiryGrace grace;
   private final Mender mender;
   private final Inventory inventory;
   private final Losses losses;
@@ -107,7 +109,9 @@ public final class Repair {
     volumes.serve(host);
     this.archives = new ArchiveWatch(host, ledger, store, volumes, loop);
     this.archiver = new Archiver(host, ledger, loop);
-    this.janitor = new Janitor(host, ledger.self(), store, archives);
+    this.stubs = new StubCutter(host, ledger, store.shelf());
+    this.grace = new ExpiryGrace(host, ledger);
+    this.janitor = new Janitor(host, ledger.self(), store, archives, stubs::noteArrival);
     Lots lots = new Lots(host, ledger, volumes, loop);
     this.mender = new Mender(host, ledger, store, loop, janitor, archives, lots);
     this.losses = new Losses(mender, loop);
@@ -168,6 +172,8 @@ public final class Repair {
     LedgerState state = ledger.state();
     watch.advanceTo(state, holding -> noteChange(state, holding));
     janitor.sweep(state);
+    stubs.survey();
+    grace.advance(state);
     boolean awaitsPass = lacking == 0 && !Integer.valueOf(0).equals(shortfall);
     boolean beganPass = archives.survey(state, awaitsPass);
     Balance balance = new Balance(state, balanceRows);

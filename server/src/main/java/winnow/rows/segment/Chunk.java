@@ -30,6 +30,10 @@ record Chunk(long position, int length, int crc, boolean sliced) {
     return Math.ceilDiv(length, SLICE_BYTES);
   }
 
+  long end() {
+    return position + length;
+  }
+
   int slices() {
     return sliced ? slicesOf(length) : 0;
   }

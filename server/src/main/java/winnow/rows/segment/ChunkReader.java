@@ -15,6 +15,7 @@ import winnow.base.host.MappedFaults;
 import winnow.base.host.Shortage;
 import winnow.base.row.Checksum;
 import winnow.base.row.Effort;
+import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
 /**
@@ -63,6 +64,7 @@ final class ChunkReader {
 
   private final DiskFile file;
   private final long size;
+  private final @Nullable StubFormat stub;
   private final @Nullable MemorySegment mapping;
   private final long[] missEnds = new long[16];
   private int misses;
@@ -73,9 +75,27 @@ final class ChunkReader {
   }
 
   ChunkReader(DiskFile file, boolean mapped) {
+    this.stub = null;
     this.file = file;
     this.mapping = mapped ? file.mapForProbes() : null;
     this.size = mapping == null ? file.size() : mapping.byteSize();
+  }
+
+  /** Reads a stub by the positions of its segment. Stubs are seldom read, so none is mapped. */
+  ChunkReader(DiskFile file, StubFormat stub) {
+    this.stub = stub;
+    this.file = file;
+    this.mapping = null;
+    this.size = stub.segmentBytes();
+  }
+
+  boolean isStub() {
+    return stub != null;
+  }
+
+  /** False for a chunk that a stub has left out. */
+  boolean has(Chunk chunk) {
+    return stub == null || stub.find(chunk.position(), chunk.length()) >= 0;
   }
 
   long size() {
@@ -185,7 +205,7 @@ final class ChunkReader {
     requireInside(position, length);
     try {
       if (mapping == null) {
-        file.read(position, into, 0, length);
+        file.read(inFile(position, length), into, 0, length);
       } else if (isLikelyCold(mapping, position, length)) {
         readCold(mapping, position, length, into);
       } else {
@@ -202,6 +222,14 @@ final class ChunkReader {
     } catch (InternalError | UncheckedIOException fault) {
       throw unreadable(position, fault);
     }
+  }
+
+  private long inFile(long position, int length) {
+    long found = stub == null ? position : length == 0 ? 0 : stub.find(position, length);
+    if (found < 0) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "its rows have expired");
+    }
+    return found;
   }
 
   private void noteIfMissed(MemorySegment pages, long beganNanos, long end) {

@@ -66,6 +66,8 @@ final class Columns {
 
   /** Reads every byte again, the indexes too. */
   void verify() {
-    indexes.forEach(index -> new ColumnReader(in, index, rows, _ -> {}).verify());
+    indexes.stream()
+        .filter(in::has)
+        .forEach(index -> new ColumnReader(in, index, rows, _ -> {}).verify());
   }
 }

@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.DiskFile;
@@ -14,7 +15,7 @@ import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
-/** An open segment file, laid out as {@link SegmentFormat} says. */
+/** An open segment file, laid out as {@link SegmentFormat} says, or its {@link StubFormat stub}. */
 public final class Segment implements Rows, AutoCloseable {
   /** Rows are stored, summarised and scanned in windows that start at multiples of this. */
   public static final int WINDOW_ROWS = 4096;
@@ -24,6 +25,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   private final DiskFile file;
   private final ChunkReader in;
+  private final long sizeBytes;
   private final SegmentFormat.Footer footer;
   private final SeqMap seqs;
   private final RoaringBitmap losers;
@@ -32,9 +34,11 @@ public final class Segment implements Rows, AutoCloseable {
   private final long fixedHeapBytes;
   private volatile @Nullable List<Totals> totals;
 
-  private Segment(DiskFile file, ChunkReader in) {
+  private Segment(DiskFile file, ChunkReader whole) {
     this.file = file;
-    this.in = in;
+    sizeBytes = whole.size();
+    StubFormat stub = StubFormat.read(whole);
+    in = stub == null ? whole : new ChunkReader(file, stub);
     footer = SegmentFormat.readFooter(in);
     seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
     losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));
@@ -91,7 +95,27 @@ public final class Segment implements Rows, AutoCloseable {
   }
 
   public long sizeBytes() {
-    return in.size();
+    return sizeBytes;
+  }
+
+  /**
+   * Whether it has only its key columns, numbers and frozen set. Reading more raises UNAVAILABLE.
+   */
+  public boolean isStub() {
+    return in.isStub();
+  }
+
+  /** Writes its stub to an empty file, which the caller checks, syncs and closes. */
+  public void writeStub(List<Integer> key, DiskFile stub) {
+    List<Chunk> indexes = footer.columns();
+    LongStream.Builder bounds = LongStream.builder();
+    // A column ends with its index, and the next begins there.
+    key.stream()
+        .sorted()
+        .forEach(
+            at -> bounds.add(at == 0 ? 0 : indexes.get(at - 1).end()).add(indexes.get(at).end()));
+    bounds.add(footer.numbers().checksumPosition(0)).add(in.size());
+    StubFormat.write(in, bounds.build().toArray(), stub);
   }
 
   /** About what it keeps on the heap, which grows as its columns and totals are used. */
@@ -152,12 +176,12 @@ public final class Segment implements Rows, AutoCloseable {
 
   /** Reads every byte of the file again, and raises DATA_CORRUPTED if any is wrong. */
   public void verify() {
-    if (file.size() != in.size() || SegmentFormat.readFooter(in).checksum() != checksum()) {
+    if (file.size() != sizeBytes || SegmentFormat.readFooter(in).checksum() != checksum()) {
       throw SegmentFormat.damaged("it has changed since it was opened");
     }
     in.verify(footer.numbers());
     in.verify(footer.frozen());
-    if (footer.totals() != null) {
+    if (footer.totals() != null && !isStub()) {
       in.verify(footer.totals());
     }
     columns.verify();
@@ -167,6 +191,7 @@ public final class Segment implements Rows, AutoCloseable {
   /** About how many values of a damaged file can still be read. It tries one of each block. */
   public long readableValues() {
     return IntStream.range(0, columnCount())
+        .filter(position -> in.has(footer.columns().get(position)))
         .mapToLong(position -> unlessDamaged(() -> readableValues(position)))
         .sum();
   }
@@ -242,7 +267,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   private List<Totals> openTotals() {
     Chunk list = footer.totals();
-    return list == null ? List.of() : Totals.open(in, list, columns);
+    return list == null || isStub() ? List.of() : Totals.open(in, list, columns);
   }
 
   /** No read may be running. */

@@ -46,6 +46,7 @@ final class Download {
   private @Nullable Remains best;
   private @Nullable WinnowException passingFailure;
   private long position;
+  private long segmentBytes;
   private long askedAtMillis;
   private int source;
   private int failuresInARow;
@@ -78,6 +79,10 @@ final class Download {
 
   private void receive(Transfers.Chunk chunk) {
     try {
+      if (order.file.segment() && position > 0 && chunk.end() != segmentBytes) {
+        throw new WinnowException(SqlState.UNAVAILABLE, "the source's copy has become a stub");
+      }
+      segmentBytes = chunk.end();
       long length = chunk.parts().stream().mapToLong(part -> part.length).sum();
       Draft target = store(chunk.parts(), length);
       long charged = chunk.busy() || health.delaysFeeds() ? YIELDING_FACTOR * length : length;

@@ -26,6 +26,7 @@ import winnow.base.host.DiskFile;
 import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.rows.segment.Segment;
 
 /**
  * The logs and segments on this node's disk, knowing nothing of the ledger. Safe from any thread;
@@ -227,6 +228,20 @@ public final class Shelf {
     if (old != null) {
       old.retire();
     }
+  }
+
+  /** Durably replaces a segment by its stub, with these columns. Those who read it can finish. */
+  public void cutToStub(FileId id, List<Integer> key) {
+    try (Segment segment = Segment.openUnmapped(disk.open(id.path()));
+        Draft draft = draft()) {
+      segment.writeStub(key, draft);
+      SharedFile.verifySegment(draft.reopen(), id);
+      install(draft, id);
+    } catch (WinnowException failure) {
+      blame(id, failure);
+      throw failure;
+    }
+    compared.delete(id, null);
   }
 
   /** Those who are reading it can finish. */

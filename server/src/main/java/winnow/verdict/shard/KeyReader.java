@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.KeyEncoding;
 import winnow.base.row.SeqMap;
@@ -57,7 +58,10 @@ record KeyReader(Store store) {
         });
   }
 
-  /** The keys of a span in one range. It stops early, and says where, at about {@code maxBytes}. */
+  /**
+   * The keys of a span in one range. It stops early, and says where, at about {@code maxBytes}.
+   * Such a read is a rebuild's, and leaves out the losers: their winners' stubs may be gone.
+   */
   Stretch read(LedgerState state, Span span, HashRange range, long maxBytes) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
     return withCopy(
@@ -66,6 +70,8 @@ record KeyReader(Store store) {
         span.extent(),
         copy -> {
           SeqMap seqs = copy.seqs();
+          RoaringBitmap losers =
+              maxBytes == Messages.ReadKeys.WHOLE ? new RoaringBitmap() : copy.losers();
           List<KeyPiece> pieces = new ArrayList<>();
           long bytes = 0;
           int first = seqs.rowsBelow(span.firstSeq());
@@ -79,7 +85,8 @@ record KeyReader(Store store) {
             int most = Math.min(chunkEnd(from, end), from + Math.max(firstRows, from - first));
             BytesColumn keys = keys(copy, span.key(), from, most);
             to = from + rowsWithin(hash, span, range, keys, maxBytes);
-            for (KeyPiece piece : select(hash, span, range, from, keys, seqs.seqs(from, to))) {
+            for (KeyPiece piece :
+                select(hash, span, range, from, keys, seqs.seqs(from, to), losers)) {
               pieces.add(piece);
               bytes += piece.sizeBytes();
             }
@@ -103,13 +110,20 @@ record KeyReader(Store store) {
 
   /** One piece for each stretch of consecutive numbers that has keys in the range. */
   private static List<KeyPiece> select(
-      KeyHash hash, Span span, HashRange range, int firstOffset, BytesColumn keys, long[] seqs) {
+      KeyHash hash,
+      Span span,
+      HashRange range,
+      int firstOffset,
+      BytesColumn keys,
+      long[] seqs,
+      RoaringBitmap leftOut) {
     List<KeyPiece> pieces = new ArrayList<>();
     int[] picked = new int[seqs.length];
     int count = 0;
     for (int row = 0; row < seqs.length; row++) {
       picked[count] = row;
-      count += range.contains(hash.place(span.table(), keys, row)) ? 1 : 0;
+      boolean inRange = range.contains(hash.place(span.table(), keys, row));
+      count += inRange && !leftOut.contains(firstOffset + row) ? 1 : 0;
       if (count > 0 && (row + 1 == seqs.length || seqs[row + 1] != seqs[row] + 1)) {
         long seqBase = seqs[row] - firstOffset - row;
         int[] rows = Arrays.copyOf(picked, count);

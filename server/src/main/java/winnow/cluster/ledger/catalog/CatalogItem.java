@@ -64,6 +64,13 @@ public sealed interface CatalogItem {
     }
   }
 
+  record OfLifetime(long table, TableLifetime lifetime) implements CatalogItem {
+    @Override
+    public CatalogItem withIds(LongUnaryOperator newId) {
+      return new OfLifetime(newId.applyAsLong(table), lifetime.restored());
+    }
+  }
+
   record LastChange(long watermark) implements CatalogItem {
     @Override
     public CatalogItem withIds(LongUnaryOperator newId) {

@@ -2,6 +2,7 @@ package winnow.cluster.ledger.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.pcollections.TreePMap;
 import winnow.cluster.ledger.View;
 
 /** All that users have defined besides tables, and the past of all names. */
@@ -10,14 +11,16 @@ public record CatalogObjects(
     ObjectSet<StoredRole> roles,
     GrantSet grants,
     ObjectSet<StoredSubscription> subscriptions,
-    CatalogPast past) {
+    CatalogPast past,
+    TreePMap<Long, TableLifetime> lifetimes) {
   public static final CatalogObjects NONE =
       new CatalogObjects(
           ObjectSet.of(List.of()),
           ObjectSet.of(List.of()),
           GrantSet.NONE,
           ObjectSet.of(List.of()),
-          CatalogPast.NONE);
+          CatalogPast.NONE,
+          TreePMap.empty());
 
   /** The form in which snapshots and backups hold them. */
   public List<CatalogItem> items() {
@@ -28,6 +31,7 @@ public record CatalogObjects(
     subscriptions.all().forEach(one -> items.add(new CatalogItem.OfSubscription(one)));
     past.names().byName().forEach((name, all) -> items.add(new CatalogItem.OfName(name, all)));
     past.relations().forEach((id, own) -> items.add(new CatalogItem.OfRelation(id, own)));
+    lifetimes.forEach((id, own) -> items.add(new CatalogItem.OfLifetime(id, own)));
     items.add(new CatalogItem.LastChange(past.lastChange()));
     return items;
   }
@@ -50,6 +54,7 @@ public record CatalogObjects(
           withSubscriptions(subscriptions.with(one.subscription()));
       case CatalogItem.OfName one -> with(past.with(past.names().with(one.name(), one.meanings())));
       case CatalogItem.OfRelation one -> with(past.with(one.id(), one.past()));
+      case CatalogItem.OfLifetime one -> with(one.table(), one.lifetime());
       case CatalogItem.LastChange one -> with(past.changedAt(one.watermark()));
     };
   }
@@ -61,23 +66,35 @@ public record CatalogObjects(
         .withRoles(roles.with(role));
   }
 
+  public TableLifetime lifetimeOf(long table) {
+    return lifetimes.getOrDefault(table, TableLifetime.ENDLESS);
+  }
+
+  public CatalogObjects with(long table, TableLifetime changed) {
+    var all =
+        changed.equals(TableLifetime.ENDLESS)
+            ? lifetimes.minus(table)
+            : lifetimes.plus(table, changed);
+    return new CatalogObjects(views, roles, grants, subscriptions, past, all);
+  }
+
   public CatalogObjects with(GrantSet changed) {
-    return new CatalogObjects(views, roles, changed, subscriptions, past);
+    return new CatalogObjects(views, roles, changed, subscriptions, past, lifetimes);
   }
 
   public CatalogObjects with(CatalogPast changed) {
-    return new CatalogObjects(views, roles, grants, subscriptions, changed);
+    return new CatalogObjects(views, roles, grants, subscriptions, changed, lifetimes);
   }
 
   public CatalogObjects withViews(ObjectSet<View> changed) {
-    return new CatalogObjects(changed, roles, grants, subscriptions, past);
+    return new CatalogObjects(changed, roles, grants, subscriptions, past, lifetimes);
   }
 
   public CatalogObjects withRoles(ObjectSet<StoredRole> changed) {
-    return new CatalogObjects(views, changed, grants, subscriptions, past);
+    return new CatalogObjects(views, changed, grants, subscriptions, past, lifetimes);
   }
 
   public CatalogObjects withSubscriptions(ObjectSet<StoredSubscription> changed) {
-    return new CatalogObjects(views, roles, grants, changed, past);
+    return new CatalogObjects(views, roles, grants, changed, past, lifetimes);
   }
 }

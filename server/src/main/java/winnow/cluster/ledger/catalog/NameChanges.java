@@ -29,6 +29,9 @@ public record NameChanges(Catalog before, Catalog after, SortedSet<Long> relatio
   }
 
   private boolean needsNumber(long id) {
+    if (after.objects().lifetimeOf(id).needsNumber()) {
+      return true;
+    }
     String was = Relations.name(before, id);
     String is = Relations.name(after, id);
     if (is == null || was == null) {
@@ -48,7 +51,13 @@ public record NameChanges(Catalog before, Catalog after, SortedSet<Long> relatio
    */
   public Catalog numbered(long endSeq, Set<Long> filled) {
     CatalogPast past = noted(endSeq, endSeq, filled);
-    return after.with(after.objects().with(relations.isEmpty() ? past : past.changedAt(endSeq)));
+    CatalogObjects objects = after.objects();
+    for (long id : relations) {
+      if (objects.lifetimeOf(id).needsNumber()) {
+        objects = objects.with(id, objects.lifetimeOf(id).numbered(endSeq));
+      }
+    }
+    return after.with(objects.with(relations.isEmpty() ? past : past.changedAt(endSeq)));
   }
 
   /** The same for a commit that takes no number, when this is the next to be given. */

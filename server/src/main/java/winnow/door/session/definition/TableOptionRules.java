@@ -53,6 +53,7 @@ final class TableOptionRules {
   private static String storedValue(Table table, TableOption option, String value) {
     return switch (option) {
       case VERSION_COLUMN, CANCEL_COLUMN -> position(table, option, value);
+      case RETENTION, EXPIRE_AFTER_BACKUP -> throw Tokens.unsupported(option.sqlName());
     };
   }
 

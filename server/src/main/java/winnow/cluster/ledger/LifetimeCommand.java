@@ -1,0 +1,113 @@
+package winnow.cluster.ledger;
+
+import java.util.List;
+import java.util.stream.Stream;
+import winnow.base.row.SqlState;
+import winnow.base.row.TableOption;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.TableLifetime;
+import winnow.cluster.ledger.old.OldCatalog;
+
+/** Changes to a {@link TableLifetime}. */
+public sealed interface LifetimeCommand extends CatalogCommand {
+  long table();
+
+  /** Raises the floor to a past watermark. Only a {@link CatalogCommit} gives it its number. */
+  record Expire(long table, long seq, RowFloor.Expired below) implements LifetimeCommand {
+    @Override
+    public boolean canForbidWrites() {
+      return false;
+    }
+
+    @Override
+    public LedgerState apply(LedgerState state) {
+      TableLifetime old = lifetimeOf(state, table);
+      if (seq <= old.floor().seq()) {
+        return state;
+      }
+      HolderRules.require(seq <= state.watermark(), "the floor would pass the watermark");
+      if (seq > old.highestFloor(CatalogCommand.find(state, table))) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "table \"%s\" has expire_after_backup, and no admin's backup has its rows from %d on"
+                .formatted(CatalogCommand.find(state, table).name(), old.backedUp()),
+            "Run winnow backup as an admin first.");
+      }
+      LedgerState next = with(state, table, old.with(old.floor().raisedTo(seq, below)));
+      return next.with(next.catalog().at(state.index()));
+    }
+  }
+
+  /**
+   * Lets the holders cut the segments below a floor down to stubs. From here on, reads that need
+   * those rows are refused. Every extent with such rows must be frozen.
+   */
+  record Free(long table, long seq) implements LifetimeCommand {
+    /** The extents that have to be frozen first. */
+    public List<Extent> awaited(LedgerState state) {
+      return state.extents().unfrozen().values().stream()
+          .filter(log -> log.table() == table && log.seqs().rowsBelow(seq) > 0)
+          .toList();
+    }
+
+    @Override
+    public LedgerState apply(LedgerState state) {
+      TableLifetime old = lifetimeOf(state, table);
+      RowFloor floor = old.floor();
+      if (seq <= floor.freed()) {
+        return state;
+      }
+      HolderRules.require(
+          floor.steps().stream()
+              .anyMatch(step -> step.seq() == seq && step.since() <= state.watermark()),
+          "live reads have not had that floor");
+      HolderRules.require(awaited(state).isEmpty(), "some expired rows are not frozen yet");
+      Stream<TimeSpan> newer =
+          state.extents().frozenOf(table).overlapping(floor.freed(), seq).stream()
+              .map(Frozen::times);
+      Stream<TimeSpan> archived =
+          state.extents().archiveOf(table).search(all -> all.overlaps(floor.freed(), seq)).stream()
+              .map(volume -> volume.bounds().times());
+      TimeSpan times =
+          Stream.concat(Stream.ofNullable(floor.freedTimes()), Stream.concat(newer, archived))
+              .reduce(TimeSpan::plus)
+              .orElse(null);
+      return with(state, table, old.with(floor.freedTo(seq, times)));
+    }
+  }
+
+  /** Keeps a rule from expiring rows after an admin has changed it. */
+  record RequireRetention(long table, String retention) implements LifetimeCommand {
+    @Override
+    public boolean canForbidWrites() {
+      return false;
+    }
+
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (!retention.equals(CatalogCommand.find(state, table).option(TableOption.RETENTION))) {
+        throw CatalogCommit.conflict("it has another retention");
+      }
+      return state;
+    }
+  }
+
+  /** Says that an admin's finished backup has the table up to a watermark. */
+  record NoteBackup(long table, long watermark) implements LifetimeCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      HolderRules.require(watermark <= state.watermark(), "no backup can have got that far");
+      return with(state, table, lifetimeOf(state, table).backedUpTo(watermark));
+    }
+  }
+
+  private static TableLifetime lifetimeOf(LedgerState state, long table) {
+    return state.catalog().objects().lifetimeOf(CatalogCommand.find(state, table).id());
+  }
+
+  private static LedgerState with(LedgerState state, long table, TableLifetime changed) {
+    Catalog catalog = OldCatalog.converted(state.catalog());
+    return state.with(catalog.with(catalog.objects().with(table, changed)));
+  }
+}

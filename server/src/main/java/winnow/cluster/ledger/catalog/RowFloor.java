@@ -1,0 +1,93 @@
+package winnow.cluster.ledger.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.TimeSpan;
+
+/**
+ * How far a table's rows have expired. A read shows the rows from the floor that held at its
+ * watermark on.
+ *
+ * @param steps the floor's moves, oldest first. Those to below {@code freed} are forgotten.
+ * @param freed only the keys of the rows below it need still be on disk
+ * @param freedTimes spans at least the winners below {@code freed}; null if there are none
+ */
+public record RowFloor(
+    List<Step> steps, Expired expired, long freed, @Nullable TimeSpan freedTimes) {
+  public static final RowFloor NONE = new RowFloor(List.of(), new Expired(0, 0), 0, null);
+
+  /** A read needs rows that have expired. PostgreSQL's name for it is "snapshot too old". */
+  public static final SqlState EXPIRED = new SqlState("72000");
+
+  /** Reads at the watermark {@code since} and later show no row below {@code seq}. */
+  public record Step(long seq, long since) {}
+
+  /** How many rows have ever lain below the newest floor, and how many of those lost. */
+  public record Expired(long rows, long losers) {}
+
+  /** The newest floor, or 0 if no row has expired. */
+  public long seq() {
+    return steps.isEmpty() ? 0 : steps.getLast().seq;
+  }
+
+  /** The first watermark at which the newest floor holds. */
+  public long since() {
+    return steps.isEmpty() ? 0 : steps.getLast().since;
+  }
+
+  /** Whether all the rows that this watermark showed are still there. */
+  public boolean isWholeAt(long watermark) {
+    return freed == 0 || watermark >= steps.getFirst().since;
+  }
+
+  /**
+   * The floor that held at a watermark.
+   *
+   * @throws WinnowException {@link #EXPIRED} unless it {@link #isWholeAt} that
+   */
+  public long at(long watermark) {
+    if (!isWholeAt(watermark)) {
+      throw refusal(watermark);
+    }
+    for (int i = steps.size() - 1; i >= 0; i--) {
+      if (steps.get(i).since <= watermark) {
+        return steps.get(i).seq;
+      }
+    }
+    return 0;
+  }
+
+  /** For a read that needs rows below {@link #freed}. */
+  public WinnowException refusal(long watermark) {
+    return new WinnowException(
+        EXPIRED,
+        "rows that this read needs at watermark %d have expired since".formatted(watermark),
+        "Read at watermark %d or later, or only the rows with _seq >= %d."
+            .formatted(since(), seq()));
+  }
+
+  /** The move holds for no read until it is {@link #numbered}. */
+  public RowFloor raisedTo(long seq, Expired below) {
+    List<Step> more = new ArrayList<>(steps);
+    more.removeIf(step -> step.since == TableLifetime.UNNUMBERED);
+    more.add(new Step(seq, TableLifetime.UNNUMBERED));
+    return new RowFloor(List.copyOf(more), below, freed, freedTimes);
+  }
+
+  RowFloor numbered(long endSeq) {
+    return new RowFloor(
+        steps.stream().map(step -> new Step(step.seq, Math.min(step.since, endSeq))).toList(),
+        expired,
+        freed,
+        freedTimes);
+  }
+
+  /** The number is that of one of its steps. */
+  public RowFloor freedTo(long seq, @Nullable TimeSpan times) {
+    return new RowFloor(
+        steps.stream().filter(step -> step.seq >= seq).toList(), expired, seq, times);
+  }
+}

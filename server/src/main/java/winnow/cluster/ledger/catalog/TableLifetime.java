@@ -1,0 +1,41 @@
+package winnow.cluster.ledger.catalog;
+
+import winnow.base.row.Table;
+import winnow.base.row.TableOption;
+
+/**
+ * What has left a table, and what may.
+ *
+ * @param backedUp the highest watermark up to which an admin's finished backup has the table
+ */
+public record TableLifetime(RowFloor floor, long backedUp) {
+  public static final TableLifetime ENDLESS = new TableLifetime(RowFloor.NONE, 0);
+
+  /** Stands for the sequence number of a change until its commit has taken one. */
+  public static final long UNNUMBERED = Long.MAX_VALUE;
+
+  public TableLifetime with(RowFloor changed) {
+    return new TableLifetime(changed, backedUp);
+  }
+
+  public TableLifetime backedUpTo(long watermark) {
+    return new TableLifetime(floor, Math.max(backedUp, watermark));
+  }
+
+  public long highestFloor(Table table) {
+    return "on".equals(table.option(TableOption.EXPIRE_AFTER_BACKUP)) ? backedUp : Long.MAX_VALUE;
+  }
+
+  boolean needsNumber() {
+    return floor.since() == UNNUMBERED;
+  }
+
+  TableLifetime numbered(long endSeq) {
+    return with(floor.numbered(endSeq));
+  }
+
+  /** A restored cluster's backups begin anew. */
+  TableLifetime restored() {
+    return new TableLifetime(floor, 0);
+  }
+}

@@ -1,0 +1,74 @@
+package winnow.query.read;
+
+import java.util.List;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.TimeSpan;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.query.exec.function.KeyFilter;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.verdict.shard.KeyLookup;
+
+/** What a table's {@link RowFloor} hides from a read, and which reads it refuses. */
+public final class ExpiredRows {
+  private ExpiredRows() {}
+
+  /**
+   * The number below which a scan shows no row.
+   *
+   * @param firstSeq where the rows begin that it has to read
+   */
+  static long floorFor(
+      LedgerState state, long watermark, Plan.Scan scan, Pushdown pushdown, long firstSeq) {
+    RowFloor floor = state.catalog().floorOf(scan.table().id());
+    if (!floor.isWholeAt(watermark)) {
+      TimeSpan freed = floor.freedTimes();
+      if (firstSeq < floor.freed() && freed != null && ReadPlan.mayPass(freed, scan, pushdown)) {
+        throw floor.refusal(watermark);
+      }
+      return floor.freed();
+    }
+    long seq = floor.at(watermark);
+    if (pushdown.firstSeq() > 0 && pushdown.firstSeq() < seq && namesFirstSeq(scan)) {
+      throw new WinnowException(
+          RowFloor.EXPIRED,
+          "this read starts at _seq %d, but the rows of \"%s\" below %d have expired"
+              .formatted(pushdown.firstSeq(), scan.table().name(), seq),
+          "A job that follows the table may have missed rows. It can go on from %d."
+              .formatted(seq));
+    }
+    return seq;
+  }
+
+  /** A join narrows a scan to the other side's values too, but that is no position of a reader. */
+  private static boolean namesFirstSeq(Plan.Scan scan) {
+    List<Expr> own =
+        scan.filter().conjuncts().stream()
+            .filter(term -> !(term instanceof Expr.Call call && KeyFilter.isTest(call)))
+            .toList();
+    return Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), scan.columns(), Expr.and(own)))
+            .firstSeq()
+        > 0;
+  }
+
+  /** The key index keeps expired winners. To a read at this watermark they are absent. */
+  public static KeyLookup.Winners hide(
+      LedgerState state, long watermark, long table, KeyLookup.Winners winners) {
+    RowFloor floor = state.catalog().floorOf(table);
+    if (floor.seq() == 0) {
+      return winners;
+    }
+    long first = floor.isWholeAt(watermark) ? floor.at(watermark) : floor.freed();
+    long[] seqs = winners.seqs().clone();
+    for (int i = 0; i < seqs.length; i++) {
+      if (seqs[i] != KeyLookup.ABSENT && seqs[i] < first) {
+        if (!floor.isWholeAt(watermark)) {
+          throw floor.refusal(watermark);
+        }
+        seqs[i] = KeyLookup.ABSENT;
+      }
+    }
+    return new KeyLookup.Winners(seqs, winners.extents(), winners.offsets());
+  }
+}
