@@ -25,6 +25,7 @@ import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
 import winnow.node.DataPath;
+import winnow.rows.ingest.KeyMinima;
 import winnow.rows.ingest.LargeWrite;
 import winnow.rows.ingest.LargeWrite.Piece;
 import winnow.rows.ingest.LargeWrite.Portion;
@@ -263,6 +264,7 @@ final class LargeRig {
         count,
         rows.sizeBytes(),
         rows.column(0).sizeBytes(),
+        KeyMinima.of(table, rows),
         () -> CompletableFuture.completedFuture(LogBlock.encode(rows)));
   }
 }

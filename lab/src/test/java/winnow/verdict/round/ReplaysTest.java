@@ -24,6 +24,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.rows.ingest.Ingest;
+import winnow.rows.ingest.KeyMinima;
 import winnow.rows.ingest.LargeWrite;
 import winnow.rows.ingest.RowWrite;
 import winnow.rows.ingest.Writer;
@@ -165,6 +166,7 @@ class ReplaysTest {
                         rows.rows(),
                         rows.sizeBytes(),
                         rows.sizeBytes(),
+                        KeyMinima.of(table, rows),
                         () -> CompletableFuture.completedFuture(LogBlock.encode(rows))))
             .limit(count / STATEMENT_ROWS)
             .toList();

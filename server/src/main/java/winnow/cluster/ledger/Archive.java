@@ -2,8 +2,10 @@ package winnow.cluster.ledger;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,22 +16,34 @@ import org.pcollections.TreePMap;
  * the volumes that list them. {@link Volumes} finds single ones. Immutable.
  */
 public final class Archive {
-  static final Archive EMPTY = new Archive(TreePMap.empty(), List.of());
+  static final Archive EMPTY = new Archive(TreePMap.empty(), List.of(), Removed.NONE);
 
-  record Stored(TreePMap<Long, Lot> lots, List<Volume> volumes) {}
+  record Stored(TreePMap<Long, Lot> lots, List<Volume> volumes, @Nullable Removed removed) {}
+
+  /**
+   * What has left the table for good, from the archive or from among its newer segments.
+   *
+   * @param lastId the highest id in any of those volumes, or -1
+   */
+  record Removed(Segments.Sums stubs, int volumes, long lastId) {
+    static final Removed NONE = new Removed(Segments.Sums.ZERO, 0, -1);
+  }
 
   private final TreePMap<Long, Lot> lots;
   private final List<Volume> volumes;
   private final Segments.Sums sums;
+  private final Removed removed;
 
   /** The volumes' bounds, then those of each two of them, and so on up to one. */
   private final List<List<Bounds>> levels;
 
-  private Archive(TreePMap<Long, Lot> lots, List<Volume> volumes) {
-    this(lots, volumes, levelsOf(volumes));
+  private Archive(TreePMap<Long, Lot> lots, List<Volume> volumes, Removed removed) {
+    this(lots, volumes, removed, levelsOf(volumes));
   }
 
-  private Archive(TreePMap<Long, Lot> lots, List<Volume> volumes, List<List<Bounds>> levels) {
+  private Archive(
+      TreePMap<Long, Lot> lots, List<Volume> volumes, Removed removed, List<List<Bounds>> levels) {
+    this.removed = removed;
     this.lots = lots;
     this.volumes = volumes;
     this.levels = levels;
@@ -38,11 +52,12 @@ public final class Archive {
   }
 
   static Archive fromWire(Stored stored) {
-    return new Archive(stored.lots, stored.volumes);
+    return new Archive(
+        stored.lots, stored.volumes, Objects.requireNonNullElse(stored.removed, Removed.NONE));
   }
 
   Stored toWire() {
-    return new Stored(lots, volumes);
+    return new Stored(lots, volumes, removed.equals(Removed.NONE) ? null : removed);
   }
 
   /** By their ids. */
@@ -50,17 +65,48 @@ public final class Archive {
     return lots;
   }
 
+  /** In order of their numbers, which leave out those that were removed. */
   public List<Volume> volumes() {
     return volumes;
+  }
+
+  /** Those from this number on. */
+  public List<Volume> volumesFrom(int number) {
+    int at = Collections.binarySearch(Lists.transform(volumes, Volume::number), number);
+    return volumes.subList(at < 0 ? ~at : at, volumes.size());
+  }
+
+  public @Nullable Volume volume(int number) {
+    List<Volume> later = volumesFrom(number);
+    return !later.isEmpty() && later.getFirst().number() == number ? later.getFirst() : null;
+  }
+
+  public boolean hasRemoved(Volume volume) {
+    return volume.number() < nextNumber() && volume(volume.number()) == null;
+  }
+
+  /** The number of the next volume. */
+  public int nextNumber() {
+    return volumes.size() + removed.volumes;
+  }
+
+  /** Whether some volume may list this extent. */
+  public boolean spans(long extent) {
+    return !search(bounds -> bounds.spans(extent)).isEmpty();
+  }
+
+  /** Of the stubs that have left the table. */
+  public Segments.Sums removed() {
+    return removed.stubs;
   }
 
   public Segments.Sums sums() {
     return sums;
   }
 
-  /** The highest id of any segment, or -1. Some with lower ids may not be archived yet. */
+  /** The highest id that it has ever had, or -1. Some with lower ids may not be archived yet. */
   public long lastId() {
-    return volumes.isEmpty() ? -1 : levels.getLast().getFirst().lastId();
+    return Math.max(removed.lastId, volumes.isEmpty() ? -1 : levels.getLast().getFirst().lastId());
   }
 
   /** The volumes whose bounds pass a test. What passes must pass with any wider bounds too. */
@@ -83,12 +129,34 @@ public final class Archive {
   }
 
   Archive with(Lot lot) {
-    return new Archive(lots.plus(lot.id(), lot), volumes, levels);
+    return new Archive(lots.plus(lot.id(), lot), volumes, removed, levels);
   }
 
   Archive with(Volume volume, Map<Long, Lot> grown) {
     return new Archive(
-        lots.plusAll(grown), Stream.concat(volumes.stream(), Stream.of(volume)).toList());
+        lots.plusAll(grown), Stream.concat(volumes.stream(), Stream.of(volume)).toList(), removed);
+  }
+
+  /** Notes stubs that were removed before they were archived. */
+  Archive counting(Segments.Sums stubs) {
+    Removed more = new Removed(removed.stubs.plus(stubs), removed.volumes, removed.lastId);
+    return new Archive(lots, volumes, more, levels);
+  }
+
+  /** Without a volume, and its {@link SegmentList#shares} of the lots. */
+  Archive without(Volume volume, List<Lot> shares) {
+    TreePMap<Long, Lot> left = lots;
+    Segments.Sums stubs = removed.stubs;
+    for (Lot share : shares) {
+      Lot rest = Objects.requireNonNull(left.get(share.id())).minus(share);
+      left = rest.sums().segments() == 0 ? left.minus(rest.id()) : left.plus(rest.id(), rest);
+      stubs = stubs.plus(share.sums());
+    }
+    long lastId = Math.max(removed.lastId, volume.bounds().lastId());
+    return new Archive(
+        left,
+        volumes.stream().filter(other -> !other.equals(volume)).toList(),
+        new Removed(stubs, removed.volumes + 1, lastId));
   }
 
   private static List<List<Bounds>> levelsOf(List<Volume> volumes) {

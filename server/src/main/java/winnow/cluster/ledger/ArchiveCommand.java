@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import winnow.cluster.ledger.catalog.TableLifetime;
 
 /** How segments leave the ledger's state, and how they change holders afterwards. */
 public sealed interface ArchiveCommand extends Command {
@@ -26,7 +28,7 @@ public sealed interface ArchiveCommand extends Command {
     public LedgerState apply(LedgerState state) {
       Extents extents = state.extents();
       Archive archive = extents.archiveOf(table);
-      HolderRules.require(number == archive.volumes().size(), "another volume came first");
+      HolderRules.require(number == archive.nextNumber(), "another volume came first");
       HolderRules.require(
           !ids.isEmpty()
               && ids.size() == lots.size()
@@ -57,6 +59,48 @@ public sealed interface ArchiveCommand extends Command {
       Volume volume = new Volume(table, number, lots.getFirst(), bounds, checksum);
       return state.with(extents.archived(table, ids, archive.with(volume, grown)));
     }
+  }
+
+  /**
+   * Removes stubs that are not archived, once all their keys are {@link TableLifetime#spent}.
+   *
+   * @param bound below which all their winners lie in the closed column
+   */
+  record RemoveStubs(long table, List<Long> ids, long bound) implements ArchiveCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      List<Frozen> stubs =
+          ids.stream()
+              .distinct()
+              .map(state.extents().frozenOf(table)::get)
+              .filter(Objects::nonNull)
+              .toList();
+      stubs.forEach(stub -> requireSpent(state, table, stub.endSeq(), bound));
+      return stubs.isEmpty() ? state : state.with(state.extents().without(table, stubs));
+    }
+  }
+
+  /**
+   * The same for all the stubs of a volume.
+   *
+   * @param shares its list's {@link SegmentList#shares}
+   */
+  record RemoveVolume(Volume volume, List<Lot> shares, long bound) implements ArchiveCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (!volume.equals(state.extents().archiveOf(volume.table()).volume(volume.number()))) {
+        return state;
+      }
+      requireSpent(state, volume.table(), volume.bounds().endSeq(), bound);
+      return state.with(state.extents().without(volume, shares));
+    }
+  }
+
+  private static void requireSpent(LedgerState state, long table, long endSeq, long bound) {
+    TableLifetime lifetime = state.catalog().objects().lifetimeOf(table);
+    HolderRules.require(
+        endSeq <= lifetime.floor().freed() && bound <= lifetime.spent().bound(),
+        "a stub has keys that can come again");
   }
 
   /** Changes a lot's holders, if they and its segments are as expected. */

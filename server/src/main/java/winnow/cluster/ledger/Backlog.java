@@ -11,13 +11,19 @@ public final class Backlog {
 
   private Backlog() {}
 
-  /** Rejects a catalog that drops or renames a table whose committed rows have yet to arrive. */
+  /**
+   * Rejects a catalog that drops, renames or closes a table whose committed rows have yet to
+   * arrive.
+   */
   static void requireTablesKept(LedgerState state, Catalog next) {
     for (Remainder remainder : state.order().backlog().values()) {
       for (long id : remainder.tables()) {
         Table old = state.catalog().table(id);
         Table now = next.table(id);
-        if (old != null && (now == null || !now.name().equals(old.name()))) {
+        if (old != null
+            && (now == null
+                || !now.name().equals(old.name())
+                || next.closedOf(id).bound() != state.catalog().closedOf(id).bound())) {
           throw new WinnowException(
               BUSY, "a large transaction's rows are still arriving in \"" + old.name() + '"');
         }

@@ -8,6 +8,7 @@ import org.pcollections.TreePMap;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.catalog.CatalogItem;
 import winnow.cluster.ledger.catalog.CatalogObjects;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.GrantSet;
 import winnow.cluster.ledger.catalog.ObjectSet;
 import winnow.cluster.ledger.catalog.PastNames;
@@ -68,6 +69,10 @@ public record Catalog(
   /** The table with this id, or null once it is dropped. */
   public @Nullable Table table(long id) {
     return byId.get(id);
+  }
+
+  public ClosedPeriod closedOf(long table) {
+    return objects.lifetimeOf(table).closed();
   }
 
   public RowFloor floorOf(long table) {

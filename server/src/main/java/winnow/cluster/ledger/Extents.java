@@ -69,6 +69,11 @@ public record Extents(
     return frozenOf(table).sums().plus(archiveOf(table).sums());
   }
 
+  /** The same, with the stubs that have been removed. */
+  public Segments.Sums everOf(long table) {
+    return sumsOf(table).plus(archiveOf(table).removed());
+  }
+
   /** Whether, if a table has such an extent at all, it is in the archive. */
   public boolean mayHaveArchived(long table, long extent) {
     return extent <= archiveOf(table).lastId()
@@ -112,6 +117,32 @@ public record Extents(
         frozen,
         archives.plus(table, archiveOf(table).with(lot.withHolders(holders))),
         plus(plus(sets, lot.holders(), lot.sums().negated()), holders, lot.sums()));
+  }
+
+  Extents without(long table, List<Frozen> stubs) {
+    PMap<List<Integer>, HolderSet> left = sets;
+    Segments.Sums sums = Segments.Sums.ZERO;
+    for (Frozen stub : stubs) {
+      left = plus(left, stub.holders(), Segments.Sums.of(stub).negated());
+      sums = sums.plus(Segments.Sums.of(stub));
+    }
+    Segments rest = frozenOf(table).minus(stubs.stream().map(Frozen::id).toList());
+    return new Extents(
+        unfrozen,
+        frozen.plus(table, rest),
+        archives.plus(table, archiveOf(table).counting(sums)),
+        left);
+  }
+
+  Extents without(Volume volume, List<Lot> shares) {
+    Archive archive = archiveOf(volume.table());
+    PMap<List<Integer>, HolderSet> left = sets;
+    for (Lot share : shares) {
+      List<Integer> holders = requireNonNull(archive.lots().get(share.id())).holders();
+      left = plus(left, holders, share.sums().negated());
+    }
+    return new Extents(
+        unfrozen, frozen, archives.plus(volume.table(), archive.without(volume, shares)), left);
   }
 
   Extents without(Extent extent) {

@@ -59,11 +59,18 @@ public record Holding(
     return lot == null ? null : of(table, lot);
   }
 
-  /** Whether its table is gone from a later state, so that nobody needs a copy any more. */
+  /** Whether it or its table is gone from a later state, so that nobody needs a copy any more. */
   public boolean isDroppedIn(LedgerState state) {
-    return state.catalog().table(table) == null
-        && in(state) == null
-        && state.extents().archiveOf(table).lots().isEmpty();
+    Archive archive = state.extents().archiveOf(table);
+    boolean removed =
+        isFrozen()
+            && archive.removed().segments() > 0
+            && (form == Form.LOT
+                ? extent <= archive.lastId() && find(state, table, extent) == null
+                : extent <= state.index())
+            && !archive.spans(extent);
+    return in(state) == null
+        && (removed || (state.catalog().table(table) == null && archive.lots().isEmpty()));
   }
 
   /** The command that hands this to other holders, unless it has changed meanwhile. */

@@ -24,6 +24,10 @@ public record Lot(long id, List<Integer> holders, Segments.Sums sums, long diges
         digest + digestOf(segment.id(), segment.checksum()));
   }
 
+  Lot minus(Lot part) {
+    return new Lot(id, holders, sums.plus(part.sums.negated()), digest - part.digest);
+  }
+
   Lot withHolders(List<Integer> changed) {
     return new Lot(id, changed, sums, digest);
   }

@@ -41,8 +41,13 @@ final class NextRound {
   }
 
   void add(Numbering numbering) {
+    // A joint that closes a period is a fence to all that follows it.
+    for (Joint whole : numbering.joints()) {
+      if (numbering.vettedAt() >= state.barriers().fence()) {
+        add(whole);
+      }
+    }
     if (numbering.vettedAt() >= state.barriers().fence()) {
-      numbering.joints().forEach(this::add);
       numbering.lengths().forEach(this::add);
     }
     numbering.backlog().forEach(this::add);

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The content of a volume: what the ledger once kept of some segments, with their lots in place of
@@ -64,6 +66,16 @@ public record SegmentList(long[] words) {
         words[i + 5],
         checksum(at),
         new TimeSpan((int) words[i + 6], words[i + 7], words[i + 8]));
+  }
+
+  /** For each lot, the part of it that is listed here, without holders. */
+  public List<Lot> shares(Archive archive) {
+    Map<Long, Lot> shares = new TreeMap<>();
+    for (int at = 0; at < size(); at++) {
+      Lot empty = new Lot(lot(at), List.of(), Segments.Sums.ZERO, 0);
+      shares.put(lot(at), shares.getOrDefault(lot(at), empty).plus(segment(at, archive)));
+    }
+    return List.copyOf(shares.values());
   }
 
   public long checksum() {

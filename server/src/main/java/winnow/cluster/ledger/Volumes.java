@@ -28,6 +28,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.RowFloor;
 
 /**
  * Finds a table's segments as of a state, whether the state lists them or a volume does. Volumes
@@ -237,6 +238,10 @@ public final class Volumes {
   private CompletableFuture<SegmentList> fetch(Volume volume, long untilMillis) {
     LedgerState state = ledger.state();
     List<Integer> holders = holdersOf(state, volume);
+    if (state.extents().archiveOf(volume.table()).hasRemoved(volume)) {
+      return failedFuture(
+          new WinnowException(RowFloor.EXPIRED, "rows that this read needs have expired since"));
+    }
     if (holders.isEmpty()) {
       return failedFuture(
           new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped"));

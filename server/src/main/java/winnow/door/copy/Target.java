@@ -19,6 +19,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ValueReader;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 
 /** The columns that a statement gives values for, and the rules that every stored row obeys. */
 public final class Target {
@@ -31,6 +32,7 @@ public final class Target {
   private final long overheadBytes;
   private final boolean saved;
   private final boolean rounds;
+  private final ClosedPeriod closed;
 
   /**
    * Looks the columns up.
@@ -39,10 +41,17 @@ public final class Target {
    * @param names none for all the table's columns
    */
   public Target(String verb, Table table, List<String> names) {
-    this(verb, table, names, false, true);
+    this(verb, table, names, false, true, ClosedPeriod.NONE);
   }
 
-  private Target(String verb, Table table, List<String> names, boolean saved, boolean rounds) {
+  private Target(
+      String verb,
+      Table table,
+      List<String> names,
+      boolean saved,
+      boolean rounds,
+      ClosedPeriod closed) {
+    this.closed = closed;
     this.rounds = rounds;
     this.saved = saved;
     this.verb = verb;
@@ -87,17 +96,27 @@ public final class Target {
   }
 
   Target withColumns(List<String> names) {
-    return new Target(verb, table, names, saved, rounds);
+    return new Target(verb, table, names, saved, rounds, closed);
+  }
+
+  /** Refuses the rows of a closed period early, while their lines are known. */
+  public Target refusing(ClosedPeriod period) {
+    return period.equals(closed) ? this : new Target(verb, table, names(), saved, rounds, period);
+  }
+
+  /** The {@link ClosedPeriod#bound} that it knows of. */
+  public long closedBefore() {
+    return closed.bound();
   }
 
   /** For a backup's rows. They have been stored once, so no limit on input may keep them out. */
   public Target forSavedRows() {
-    return new Target(verb, table, names(), true, rounds);
+    return new Target(verb, table, names(), true, rounds, ClosedPeriod.NONE);
   }
 
   /** Says whether text with more digits than its column may be rounded, as it is in COPY. */
   public Target rounding(boolean allowed) {
-    return allowed == rounds ? this : new Target(verb, table, names(), saved, allowed);
+    return allowed == rounds ? this : new Target(verb, table, names(), saved, allowed, closed);
   }
 
   boolean isForSavedRows() {
@@ -163,7 +182,7 @@ public final class Target {
   }
 
   /**
-   * Checks NOT NULL and the sizes of keys and rows.
+   * Checks NOT NULL, the closed period, and the sizes of keys and rows.
    *
    * @param rows with every column of the table, as builders make them
    * @param from the first row to check
@@ -194,6 +213,19 @@ public final class Target {
     }
     if (rowBound > MAX_ROW_BYTES || keyBound > KeyEncoding.MAX_KEY_BYTES) {
       checkSizes(rows, from, lines);
+    }
+    if (closed.bound() != ClosedPeriod.NO_BOUND) {
+      checkPeriod(rows, from, lines);
+    }
+  }
+
+  private void checkPeriod(Batch rows, int from, IntToLongFunction lines) {
+    long[] values = ((LongColumn) rows.column(closed.column())).values();
+    long bound = closed.bound();
+    for (int row = from; row < rows.rows(); row++) {
+      if (values[row] < bound) {
+        throw locate(closed.refusal(table, values[row]), lines.applyAsLong(row), null);
+      }
     }
   }
 

@@ -416,7 +416,17 @@ public final class Session implements AutoCloseable {
 
   public Target target(String verb, String table, List<String> columns) {
     transaction.catchUpOnce();
-    return withCatalog(catalog -> new Target(verb, find(catalog, table), columns));
+    return withCatalog(
+        catalog -> {
+          Table found = find(catalog, table);
+          return new Target(verb, found, columns).refusing(catalog.closedOf(found.id()));
+        });
+  }
+
+  /** Whether {@link #target} would give the same for this name now. */
+  boolean isCurrent(Target target, String table) {
+    return table(table) == target.table()
+        && catalog().closedOf(target.table().id()).bound() == target.closedBefore();
   }
 
   private static Table find(Catalog catalog, String name) {

@@ -136,7 +136,7 @@ final class ValuesInsert {
       throw new WinnowException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + insert.parameters());
     }
-    if (session.table(insert.table()) != target.table() || session.variables().zone() != zone) {
+    if (!session.isCurrent(target, insert.table()) || session.variables().zone() != zone) {
       target = Writes.target(session, insert);
       zone = session.variables().zone();
       readings = new Reading[target.width()];

@@ -2,10 +2,14 @@ package winnow.rows.ingest;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Holding;
@@ -38,6 +42,7 @@ final class LargeCommit implements PrivateExtent.Owner {
   private final Runnable onChange;
   private final PrivateExtents extents;
   private final List<Long> tables;
+  private final Map<Long, KeyMinima> minima = new TreeMap<>();
   private final long rows;
   private final CompletableFuture<Long> commit = new CompletableFuture<>();
   private final CompletableFuture<Long> acknowledgement = new CompletableFuture<>();
@@ -56,6 +61,7 @@ final class LargeCommit implements PrivateExtent.Owner {
     this.onChange = onChange;
     List<Portion> portions = write.portions();
     tables = portions.stream().map(portion -> portion.table().id()).distinct().toList();
+    portions.forEach(one -> minima.merge(one.table().id(), one.minima(), KeyMinima::with));
     rows = portions.stream().mapToLong(Portion::rows).sum();
     EntrySize.requireJointFits(tables.size(), write.changes());
     extents = new PrivateExtents(context, this, portions);
@@ -172,6 +178,7 @@ final class LargeCommit implements PrivateExtent.Owner {
     try {
       if (changed || write.changes() != null) {
         write.permit().require(state, tables, write.changes());
+        requireOpen();
       }
       if (reported != null && (changed || state.barriers().fence() != before.barriers().fence())) {
         report(reported);
@@ -179,6 +186,14 @@ final class LargeCommit implements PrivateExtent.Owner {
     } catch (WinnowException refused) {
       refuse(refused);
     }
+  }
+
+  /** Rows that are numbered after the transaction's own changes have to obey those too. */
+  private void requireOpen() {
+    boolean inParts = write.pieces().size() > 1 || write.pieces().getFirst().divisible();
+    CatalogCommit changes = write.changes();
+    Catalog catalog = (inParts && changes != null ? changes.change(state) : state).catalog();
+    minima.forEach((table, least) -> least.requireOpen(catalog, table));
   }
 
   private void awaitNumbers(long id) {

@@ -46,6 +46,7 @@ public record LargeWrite(
       int rows,
       long bytes,
       long keyBytes,
+      KeyMinima minima,
       Supplier<CompletableFuture<List<byte[]>>> blocks) {}
 
   public List<Portion> portions() {

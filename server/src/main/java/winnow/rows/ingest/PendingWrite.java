@@ -125,12 +125,15 @@ final class PendingWrite {
 
   /** Checks it against a later catalog than the last. Says whether it may go on. */
   boolean vet(LedgerState state) {
-    if (refusal == null
-        && state.index() > vettedAt
-        && (state.catalog() != vetted || reliesOnCopies() || mayMeetBacklog(state))) {
+    if (refusal == null && state.index() > vettedAt) {
       try {
-        permit.require(state, Lists.transform(parts, WritePart::table), changes);
-        vetted = state.catalog();
+        if (state.catalog() != vetted || reliesOnCopies() || mayMeetBacklog(state)) {
+          permit.require(state, Lists.transform(parts, WritePart::table), changes);
+          vetted = state.catalog();
+        }
+        for (WritePart part : parts) {
+          part.minima().requireOpen(state.catalog(), part.table());
+        }
       } catch (WinnowException refused) {
         refuse(refused);
       }

@@ -28,10 +28,10 @@ public record RowWrite(
    * @param loose the rows, or null if they are in {@code blocks}
    * @param blocks {@link LogBlock}s, which the caller gives away
    */
-  public record Part(Table table, @Nullable Batch loose, List<byte[]> blocks) {
+  public record Part(Table table, @Nullable Batch loose, List<byte[]> blocks, KeyMinima minima) {
     public static Part of(Table table, Batch rows) {
       table.requireStored(rows);
-      return new Part(table, rows, List.of());
+      return new Part(table, rows, List.of(), KeyMinima.of(table, rows));
     }
   }
 

@@ -29,12 +29,14 @@ final class WritePart {
   private final long cost;
   private final @Nullable Batch small;
   private final List<byte[]> blocks;
+  private final KeyMinima minima;
   private @Nullable OpenExtent extent;
   private int endRow;
 
   WritePart(PendingWrite write, RowWrite.Part part) {
     this.write = write;
     table = part.table().id();
+    minima = part.minima();
     source = FeedMeters.Source.of(part.table(), write.role());
     columns = part.table().fields().size();
     Batch loose = part.loose();
@@ -69,6 +71,10 @@ final class WritePart {
 
   long table() {
     return table;
+  }
+
+  KeyMinima minima() {
+    return minima;
   }
 
   FeedMeters.Source source() {

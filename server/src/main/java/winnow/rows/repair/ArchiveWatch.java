@@ -17,8 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64Bitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
@@ -181,15 +183,20 @@ final class ArchiveWatch {
     seen.forEach(
         (table, now) -> {
           Archive old = before.get(table);
-          if (old == null || (old != now && hasMovedHereOrAway(old, now))) {
+          if (old == null
+              || (old != now && (hasLostVolumes(old, now) || hasMovedHereOrAway(old, now)))) {
             doubt(table);
-          } else if (old.volumes().size() < now.volumes().size()) {
-            unchecked.putIfAbsent(table, old.volumes().size());
+          } else if (old.nextNumber() < now.nextNumber()) {
+            unchecked.putIfAbsent(table, old.nextNumber());
           }
         });
     for (long dropped : Sets.difference(before.keySet(), seen.keySet())) {
       shelf.forEachSegment(dropped, Long.MAX_VALUE, shelf::delete);
     }
+  }
+
+  private static boolean hasLostVolumes(Archive old, Archive now) {
+    return now.volumes().size() - old.volumes().size() < now.nextNumber() - old.nextNumber();
   }
 
   private boolean hasMovedHereOrAway(Archive old, Archive now) {
@@ -230,7 +237,7 @@ final class ArchiveWatch {
           Iterables.concat(Iterables.transform(seen.values(), Archive::volumes)).iterator();
     }
     Volume volume = Iterators.getNext(unscrubbed, null);
-    if (volume != null) {
+    if (volume != null && !isRemoved(state, volume)) {
       LotId id = new LotId(volume.table(), volume.lot());
       if (holds(state, id) && !volumeShelf.scrub(volume)) {
         lacking.add(id);
@@ -247,14 +254,17 @@ final class ArchiveWatch {
       if (isFetchingFor(table) && !(awaited && leftInPass.contains(table))) {
         continue;
       }
-      if (archive.volumes().isEmpty() || (first == 0 && addsUp(state, table))) {
+      if (archive.nextNumber() == 0 || (first == 0 && addsUp(state, table))) {
         unchecked.remove(table);
         leftInPass.remove(table);
         shelf.noteChecked(table);
       } else if (!checking) {
         unchecked.remove(table);
         leftInPass.remove(table);
-        check(table, archive.volumes().subList(first, archive.volumes().size()));
+        check(
+            table,
+            archive.volumesFrom(first),
+            first == 0 ? archivedExtents(state, table) : new Roaring64Bitmap());
       }
     }
   }
@@ -267,6 +277,24 @@ final class ArchiveWatch {
         && knownDamaged.stream().noneMatch(file -> file.table() == table);
   }
 
+  private Roaring64Bitmap archivedExtents(LedgerState state, long table) {
+    Roaring64Bitmap extents = new Roaring64Bitmap();
+    forEachArchived(state, table, file -> extents.addLong(file.extent()));
+    return extents;
+  }
+
+  private void forEachArchived(LedgerState state, long table, Consumer<FileId> action) {
+    shelf.forEachSegment(
+        table,
+        state.extents().archiveOf(table).lastId(),
+        file -> {
+          if (isArchived(state, file)) {
+            action.accept(file);
+          }
+        });
+  }
+
+  /** On the way it deletes the stubs of removed volumes, as far as their ids tell. */
   private boolean addsUp(LedgerState state, long table) {
     Archive archive = state.extents().archiveOf(table);
     long[] rest = {0};
@@ -274,11 +302,13 @@ final class ArchiveWatch {
       rest[0] += lot.holders().contains(ledger.self()) ? lot.digest() : 0;
     }
     List<FileId> unproven = new ArrayList<>();
-    shelf.forEachSegment(
+    forEachArchived(
+        state,
         table,
-        archive.lastId(),
         file -> {
-          if (isArchived(state, file)) {
+          if (archive.removed().segments() > 0 && !archive.spans(file.extent())) {
+            shelf.delete(file);
+          } else {
             rest[0] -= Lot.digestOf(file.extent(), file.checksum());
             if (!file.equals(shelf.archived(table, file.extent()))) {
               unproven.add(file);
@@ -297,22 +327,29 @@ final class ArchiveWatch {
                     !holds(state, new LotId(table, volume.lot())) || volumeShelf.hasSound(volume));
   }
 
-  /** A volume that cannot be read is tried again later, and holds up no other. */
-  private void check(long table, List<Volume> some) {
+  /**
+   * A volume that cannot be read is tried again later, and holds up no other.
+   *
+   * @param unlisted extents whose files are to go, unless one of these volumes lists them
+   */
+  private void check(long table, List<Volume> some, Roaring64Bitmap unlisted) {
     checking = true;
     boolean[] whole = {true};
     Function<Volume, CompletableFuture<?>> step =
         volume ->
             volumes
                 .read(volume)
-                .thenAcceptAsync(list -> compare(volume, list), loop)
+                .thenAcceptAsync(list -> compare(volume, list, unlisted), loop)
                 .exceptionallyAsync(
                     failure -> {
                       LOG.warn(
                           "Archived files are not checked yet: {}",
                           WinnowException.of(failure).getMessage());
                       whole[0] = false;
-                      unchecked.merge(table, volume.number(), Math::min);
+                      // Only a whole check finds the stubs that removed volumes have left.
+                      boolean anyRemoved =
+                          ledger.state().extents().archiveOf(table).removed().segments() > 0;
+                      unchecked.merge(table, anyRemoved ? 0 : volume.number(), Math::min);
                       leftInPass.add(table);
                       return null;
                     },
@@ -322,14 +359,18 @@ final class ArchiveWatch {
             () -> {
               checking = false;
               if (whole[0]) {
+                unlisted.forEach(extent -> shelf.segmentsOf(table, extent).forEach(shelf::delete));
                 shelf.noteChecked(table);
               }
             },
             loop);
   }
 
-  private void compare(Volume volume, SegmentList list) {
+  private void compare(Volume volume, SegmentList list, Roaring64Bitmap unlisted) {
     LedgerState state = ledger.state();
+    if (isRemoved(state, volume)) {
+      return;
+    }
     long table = volume.table();
     LotId keeping = new LotId(table, volume.lot());
     if (holds(state, keeping) && !volumeShelf.hasSound(volume)) {
@@ -339,6 +380,7 @@ final class ArchiveWatch {
       LotId lot = new LotId(table, list.lot(i));
       FileId listed = FileId.segment(table, list.id(i), list.checksum(i));
       shelf.noteListed(listed);
+      unlisted.removeLong(listed.extent());
       for (FileId file : shelf.segmentsOf(table, listed.extent())) {
         if (!file.equals(listed) || !wants(state, lot)) {
           shelf.delete(file);
@@ -348,6 +390,10 @@ final class ArchiveWatch {
         lacking.add(lot);
       }
     }
+  }
+
+  private static boolean isRemoved(LedgerState state, Volume volume) {
+    return state.extents().archiveOf(volume.table()).hasRemoved(volume);
   }
 
   static boolean isArchived(LedgerState state, FileId file) {

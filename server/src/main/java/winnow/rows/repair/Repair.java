@@ -66,6 +66,7 @@ public final class Repair {
   private final Archiver archiver;
   private final StubCutter stubs;
   private final ExpiryGrace grace;
+  private final StubRemover remover;
   private final Mender mender;
   private final Inventory inventory;
   private final Losses losses;
@@ -110,6 +111,8 @@ public final class Repair {
     this.archives = new ArchiveWatch(host, ledger, store, volumes, loop);
     this.archiver = new Archiver(host, ledger, loop);
     this.stubs = new StubCutter(host, ledger, store.shelf());
+    this.remover = new StubRemover(host, ledger, loop);
+    GreatestKey.serve(host, ledger, store);
     this.grace = new ExpiryGrace(host, ledger);
     this.janitor = new Janitor(host, ledger.self(), store, archives, stubs::noteArrival);
     Lots lots = new Lots(host, ledger, volumes, loop);
@@ -174,6 +177,7 @@ public final class Repair {
     janitor.sweep(state);
     stubs.survey();
     grace.advance(state);
+    remover.advance(state);
     boolean awaitsPass = lacking == 0 && !Integer.valueOf(0).equals(shortfall);
     boolean beganPass = archives.survey(state, awaitsPass);
     Balance balance = new Balance(state, balanceRows);
@@ -208,8 +212,7 @@ public final class Repair {
   private void noteChange(LedgerState state, Holding segment) {
     archiver.noteChange(state, segment.table());
     FileId file = FileId.of(segment);
-    if (!segment.holders().contains(ledger.self())
-        || !state.extents().frozen().containsKey(segment.table())) {
+    if (!segment.holders().contains(ledger.self()) || segment.in(state) == null) {
       if (store.shelf().has(file)) {
         janitor.watch(file);
       }

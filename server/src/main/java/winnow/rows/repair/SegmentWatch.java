@@ -9,7 +9,9 @@ import winnow.cluster.ledger.LedgerState;
 final class SegmentWatch {
   private Extents seen = LedgerState.EMPTY.extents();
 
-  /** Visits those that were frozen, moved or dropped since the last call, or at first all. */
+  /**
+   * Visits those that were frozen, moved, removed or dropped since the last call, or at first all.
+   */
   @SuppressWarnings("ReferenceEquality") // The ledger never changes a map in place.
   void advanceTo(LedgerState state, Consumer<Holding> action) {
     Extents before = seen;
@@ -23,6 +25,11 @@ final class SegmentWatch {
       table
           .getValue()
           .forEachChangedSince(before.frozenOf(id), one -> action.accept(Holding.of(id, one)));
+      if (!now.archiveOf(id).removed().equals(before.archiveOf(id).removed())) {
+        before
+            .frozenOf(id)
+            .forEachChangedSince(table.getValue(), one -> action.accept(Holding.of(id, one)));
+      }
     }
     for (var table : before.frozen().entrySet()) {
       if (!now.frozen().containsKey(table.getKey())) {

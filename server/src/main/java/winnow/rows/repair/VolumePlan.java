@@ -55,7 +55,7 @@ public record VolumePlan(long table, int number, List<Frozen> segments, List<Lon
     }
     List<Frozen> segments = oldest.subList(from, from + size);
     return new VolumePlan(
-        table, archive.volumes().size(), segments, lotsFor(extents, archive, segments));
+        table, archive.nextNumber(), segments, lotsFor(extents, archive, segments));
   }
 
   public SegmentList list() {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -18,6 +17,7 @@ import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Volume;
@@ -96,11 +96,12 @@ public final class VolumeShelf {
       if (parts.matches()) {
         long table = Long.parseLong(parts.group(1));
         int number = Integer.parseInt(parts.group(2));
-        List<Volume> volumes = state.extents().archiveOf(table).volumes();
+        Archive archive = state.extents().archiveOf(table);
+        Volume volume = archive.volume(number);
         String path = FOLDER + "/" + name;
         boolean kept =
-            number < volumes.size()
-                ? path.equals(path(volumes.get(number))) && needed.test(volumes.get(number))
+            number < archive.nextNumber()
+                ? volume != null && path.equals(path(volume)) && needed.test(volume)
                 : table > state.index() || state.catalog().table(table) != null;
         if (!kept) {
           disk.delete(path);

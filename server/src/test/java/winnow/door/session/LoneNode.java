@@ -200,7 +200,10 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   public CompletableFuture<Long> write(LargeWrite write) {
     List<RowWrite.Part> parts =
         write.portions().stream()
-            .map(portion -> new RowWrite.Part(portion.table(), null, portion.blocks().get().join()))
+            .map(
+                portion ->
+                    new RowWrite.Part(
+                        portion.table(), null, portion.blocks().get().join(), portion.minima()))
             .toList();
     beforeLargeWrite.accept(write);
     return awaitsRecall

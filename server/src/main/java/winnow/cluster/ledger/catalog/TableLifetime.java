@@ -8,18 +8,30 @@ import winnow.base.row.TableOption;
  *
  * @param backedUp the highest watermark up to which an admin's finished backup has the table
  */
-public record TableLifetime(RowFloor floor, long backedUp) {
-  public static final TableLifetime ENDLESS = new TableLifetime(RowFloor.NONE, 0);
+public record TableLifetime(RowFloor floor, long backedUp, ClosedPeriod closed) {
+  public static final TableLifetime ENDLESS =
+      new TableLifetime(RowFloor.NONE, 0, ClosedPeriod.NONE);
 
   /** Stands for the sequence number of a change until its commit has taken one. */
   public static final long UNNUMBERED = Long.MAX_VALUE;
 
   public TableLifetime with(RowFloor changed) {
-    return new TableLifetime(changed, backedUp);
+    return new TableLifetime(changed, backedUp, closed);
+  }
+
+  public TableLifetime with(ClosedPeriod changed) {
+    return new TableLifetime(floor, backedUp, changed);
+  }
+
+  /**
+   * Keys below its bound are spent: no row with one can be read or stored again, so they may go.
+   */
+  public ClosedPeriod.Closing spent() {
+    return closed.passedBy(floor.freed());
   }
 
   public TableLifetime backedUpTo(long watermark) {
-    return new TableLifetime(floor, Math.max(backedUp, watermark));
+    return new TableLifetime(floor, Math.max(backedUp, watermark), closed);
   }
 
   public long highestFloor(Table table) {
@@ -36,6 +48,6 @@ public record TableLifetime(RowFloor floor, long backedUp) {
 
   /** A restored cluster's backups begin anew. */
   TableLifetime restored() {
-    return new TableLifetime(floor, 0);
+    return new TableLifetime(floor, 0, closed);
   }
 }

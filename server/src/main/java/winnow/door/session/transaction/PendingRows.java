@@ -20,6 +20,7 @@ import winnow.base.row.WinnowException;
 import winnow.door.copy.OpenRows;
 import winnow.door.session.Sessions;
 import winnow.door.session.Spool;
+import winnow.rows.ingest.KeyMinima;
 import winnow.rows.store.LogBlock;
 
 /**
@@ -77,6 +78,7 @@ public final class PendingRows implements AutoCloseable {
       int columns,
       long bytes,
       long keyBytes,
+      KeyMinima minima,
       boolean continues,
       long turn) {
     /** What the NULLs take at most, in the columns that the table has gained since. */
@@ -304,6 +306,7 @@ public final class PendingRows implements AutoCloseable {
             rows.columns().size(),
             rows.sizeBytes(),
             keyBytes,
+            KeyMinima.of(table, rows),
             statementHasChunk,
             turn));
     RowsSize size = RowsSize.of(list.getLast());

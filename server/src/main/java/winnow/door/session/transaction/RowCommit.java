@@ -20,6 +20,7 @@ import winnow.door.session.Spool;
 import winnow.door.session.backend.Cancellation;
 import winnow.door.session.transaction.PendingRows.Chunk;
 import winnow.query.exec.memory.Reservation;
+import winnow.rows.ingest.KeyMinima;
 import winnow.rows.ingest.LargeWrite;
 import winnow.rows.ingest.RowWrite;
 import winnow.rows.store.LogBlock;
@@ -161,6 +162,7 @@ final class RowCommit {
               rows,
               bytes,
               RowsSize.of(List.of(own)).keyBytes(),
+              minima(own),
               () -> read(firstColumns(table, columns), own)));
     }
   }
@@ -277,7 +279,11 @@ final class RowCommit {
       return RowWrite.Part.of(table, Joining.join(table, loose));
     }
     encode(table, loose, blocks);
-    return new RowWrite.Part(table, null, blocks);
+    return new RowWrite.Part(table, null, blocks, minima(piece));
+  }
+
+  private static KeyMinima minima(List<Chunk> chunks) {
+    return chunks.stream().map(Chunk::minima).reduce(KeyMinima::with).orElseThrow();
   }
 
   private void encode(Table table, List<Batch> loose, List<byte[]> blocks) {
