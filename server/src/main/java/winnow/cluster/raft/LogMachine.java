@@ -39,6 +39,7 @@ final class LogMachine extends BaseStateMachine {
   private final Executor chores;
   private final MarkWriter mark;
   private final AtomicBoolean truncated = new AtomicBoolean();
+  private volatile Runnable beforeLogCloses = () -> {};
   private volatile boolean paused;
   private volatile boolean belowFloor;
   private volatile @Nullable Throwable failure;
@@ -71,6 +72,11 @@ final class LogMachine extends BaseStateMachine {
 
   void fail(Throwable cause) {
     failure = cause;
+  }
+
+  /** Says what to do first, whether the node closes Ratis or Ratis shuts itself down. */
+  void beforeLogCloses(Runnable step) {
+    beforeLogCloses = step;
   }
 
   void changesFrom(long configuration) {
@@ -247,6 +253,7 @@ final class LogMachine extends BaseStateMachine {
   /** Called by the thread that applies entries, as it ends. */
   @Override
   public void close() {
+    beforeLogCloses.run();
     mark.close();
   }
 

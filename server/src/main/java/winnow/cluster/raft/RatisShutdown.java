@@ -17,13 +17,15 @@ final class RatisShutdown {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private final RaftServer.Division division;
-  private final AwaitToRun eviction;
+
   private final Thread thread =
       Thread.ofPlatform().daemon().name("raft-close").unstarted(this::close);
 
   RatisShutdown(RaftServer.Division division) {
+    LogMachine machine = (LogMachine) division.getStateMachine();
     this.division = division;
-    eviction = evictionOf(division.getRaftLog());
+    // Ratis would wait for this thread while it holds a lock that the thread needs.
+    machine.beforeLogCloses(evictionOf(division.getRaftLog())::close);
   }
 
   private static AwaitToRun evictionOf(RaftLog log) {
@@ -52,8 +54,6 @@ final class RatisShutdown {
   }
 
   private void close() {
-    // Ratis would wait for this thread while it holds a lock that the thread needs.
-    eviction.close();
     try {
       division.getRaftServer().close();
     } catch (IOException failure) {

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter closes Ratis after every fault. */
 @Timeout(120)
@@ -43,13 +45,15 @@ class ClosingTest {
     cluster.close();
   }
 
-  @Test
-  void aVoterStartsAgainThoughItsCacheIsEvictedAsItCloses() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterStartsAgainThoughItsCacheIsEvictedAsItCloses(boolean byRatis) throws Throwable {
     Object cache = extraction().fieldValue("cache", Object.class, log);
     var limit = cache.getClass().getDeclaredField("maxCachedSegments");
     limit.setAccessible(true);
 
     whileClosingWaitsForTheLog(
+        byRatis,
         () -> {
           limit.set(cache, -1);
           extraction().fieldValue("cacheEviction", AwaitToRun.class, log).signal();
@@ -62,6 +66,7 @@ class ClosingTest {
   @Test
   void aVoterAnswersWhileClosingHangsAndStartsAgainOnlyAfterIt() throws Throwable {
     whileClosingWaitsForTheLog(
+        false,
         () -> {
           assertThat(follower.awaited()).isEmpty();
           Thread.sleep(3000);
@@ -72,7 +77,7 @@ class ClosingTest {
     awaitNextStart();
   }
 
-  private void whileClosingWaitsForTheLog(Executable meanwhile) throws Throwable {
+  private void whileClosingWaitsForTheLog(boolean byRatis, Executable meanwhile) throws Throwable {
     var lock = extraction().fieldValue("lock", ReentrantReadWriteLock.class, log);
     // A call of the leader's would wait for the lock too.
     int id = follower.id();
@@ -80,7 +85,12 @@ class ClosingTest {
     Thread.sleep(200);
     lock.readLock().lock();
     try {
-      extraction().fieldValue("machine", LogMachine.class, closing).fail(new IOException("full"));
+      if (byRatis) {
+        var division = extraction().fieldValue("division", RaftServer.Division.class, closing);
+        Thread.ofPlatform().daemon().start(division::close);
+      } else {
+        extraction().fieldValue("machine", LogMachine.class, closing).fail(new IOException("full"));
+      }
       await("the closing", () -> follower.ledger().server() == null && lock.hasQueuedThreads());
       cluster.heal();
       meanwhile.execute();
