@@ -7,8 +7,4 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 source scripts/jdk.sh
 find_jdk
 need_maven
-mvn -B -q -pl server test -Dtest=SchemaTest -Dschema.update=true
-if [ $# -gt 0 ]; then
-  mkdir -p server/src/test/released
-  cat server/src/main/resources/winnow/schema/*.schema >"server/src/test/released/$1.schema"
-fi
+mvn -B -q -pl server test -Dtest=SchemaTest -Dschema.update=true "-Dschema.release=${1:-}"

@@ -31,8 +31,13 @@ public final class Census {
    * @param lackedRanges its copies of key ranges that have yet to reach the watermark
    * @param lostTables those with rows that it lacks, and that no other holder has either
    */
-  record Stock(
-      boolean canVote, @Nullable Integer lackedExtents, int lackedRanges, List<Long> lostTables) {}
+  public record Stock(
+      boolean canVote, @Nullable Integer lackedExtents, int lackedRanges, List<Long> lostTables) {
+    /** Whether a node that has started is ready for its share of the work. */
+    boolean hasCaughtUp() {
+      return canVote && lackedExtents != null && lackedRanges == 0;
+    }
+  }
 
   record Ask() implements Request<Stock> {}
 
@@ -102,6 +107,13 @@ public final class Census {
       missing += Objects.requireNonNullElse(stock.lackedExtents, 0) + stock.lackedRanges;
     }
     return missing;
+  }
+
+  /** Which nodes the others could do without. One that is restarting counts as gone already. */
+  StopCheck stopCheck() {
+    Map<Integer, Stock> staying = new TreeMap<>(stocks);
+    staying.keySet().removeIf(state.cluster()::isRestarting);
+    return new StopCheck(state, staying);
   }
 
   /** The tables with rows of which no holder has a sound copy. */

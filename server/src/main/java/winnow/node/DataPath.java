@@ -1,5 +1,7 @@
 package winnow.node;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import winnow.base.host.Host;
 import winnow.cluster.lag.LagWatch;
 import winnow.cluster.ledger.Ledger;
@@ -22,7 +24,13 @@ import winnow.verdict.shard.KeyLookup;
  *
  * @param host with the overlay as its network, for the parts that are built on these
  */
-public record DataPath(Host host, Ingest ingest, Store store, KeyLookup lookup, Repair repair) {
+public record DataPath(
+    Host host,
+    Ingest ingest,
+    Store store,
+    KeyLookup lookup,
+    Repair repair,
+    Supplier<CompletableFuture<Census.Stock>> stock) {
   public static DataPath start(Host machine, Ledger ledger) {
     Host host = Overlay.start(machine, ledger);
     LagWatch.start(host, ledger);
@@ -33,8 +41,7 @@ public record DataPath(Host host, Ingest ingest, Store store, KeyLookup lookup, 
     HolderLinks.start(host, ledger);
     Freezer.start(host, ledger, store);
     Repair repair = Repair.start(host, ledger, store);
-    Census.serve(
-        host,
+    Supplier<CompletableFuture<Census.Stock>> stock =
         () ->
             judging
                 .lackedRanges()
@@ -44,7 +51,8 @@ public record DataPath(Host host, Ingest ingest, Store store, KeyLookup lookup, 
                             ledger.isCurrent() && stamps.hasItsPages(),
                             repair.shortfall(),
                             ranges,
-                            repair.lostTables())));
-    return new DataPath(host, Writer.start(host, ledger, reports), store, judging, repair);
+                            repair.lostTables()));
+    Census.serve(host, stock);
+    return new DataPath(host, Writer.start(host, ledger, reports), store, judging, repair, stock);
   }
 }

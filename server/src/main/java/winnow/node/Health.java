@@ -44,6 +44,10 @@ final class Health {
       return outlook.serves() ? census.mayLose() : 0;
     }
 
+    List<StopCheck.Answer> stops() {
+      return census.stopCheck().answers(outlook.refusal());
+    }
+
     boolean isSettled() {
       return outlook.serves() && census.isSettled();
     }

@@ -35,17 +35,22 @@ import winnow.door.session.role.Roles;
 import winnow.door.session.socket.Door;
 import winnow.node.rehearsal.Rehearsal;
 import winnow.query.engine.Queries;
-import winnow.query.engine.QueryEngine;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.verdict.round.Lag;
 
 /**
- * One node's process. It has no orderly shutdown: whatever was acknowledged is on disk, so being
- * killed is the normal way to stop, and recovery is exercised at every start.
+ * One node's process. Whatever was acknowledged is on disk, so it may be killed at any time. An
+ * {@link OrderlyStop} closes no file, and recovery is exercised at every start.
  */
 public final class Node {
+  /** In its folder. A running node has it locked. */
+  public static final String LOCK_FILE = "lock";
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int EXIT_BROKEN = 70;
+
+  /** The doors that clients come in by, and the way to end their service. */
+  record Serving(List<Door> doors, OrderlyStop stop) {}
 
   private Node() {}
 
@@ -62,11 +67,12 @@ public final class Node {
 
   private static int runInFolder(NodeConfig config) throws IOException, GeneralSecurityException {
     Disk disk = new LocalDisk(config.folder());
-    try (FileChannel lock = FileChannel.open(config.folder().resolve("lock"), CREATE, WRITE)) {
+    try (FileChannel lock = FileChannel.open(config.folder().resolve(LOCK_FILE), CREATE, WRITE)) {
       if (lock.tryLock() == null) {
         throw new WinnowException(
             SqlState.WRONG_STATE, "another node is running in " + config.folder());
       }
+      LevelFile.follow(disk, Node::leave);
       Secrets secrets = config.secrets();
       Credentials credentials =
           secrets == null
@@ -81,15 +87,25 @@ public final class Node {
       if (secrets != null) {
         Roles.ensureAdmin(ledger, secrets.firstPassword());
       }
-      serve(config, host, ledger, credentials);
+      OrderlyStop stop = serve(config, host, ledger, credentials).stop();
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> onExit(ledger, stop, network), "stop"));
       LOG.info("Node {} serves SQL at {}", ledger.self(), config.place().sql());
       LOG.warn("Stopping: {}", WinnowException.await(ledger.stopped()));
       return 0;
     }
   }
 
-  /** Starts all that stands on the ledger, and returns the doors that clients come in by. */
-  static List<Door> serve(
+  /** A process that is no longer a member has nothing to hand over. */
+  private static void onExit(RaftLedger ledger, OrderlyStop stop, NettyNetwork network) {
+    if (!ledger.stopped().isDone()) {
+      stop.run();
+      network.hangUp();
+      System.err.close();
+    }
+  }
+
+  /** Starts all that stands on the ledger. */
+  static Serving serve(
       NodeConfig config, Host machine, Ledger ledger, @Nullable Credentials credentials) {
     DataPath data = DataPath.start(machine, ledger);
     Host host = data.host();
@@ -118,16 +134,31 @@ public final class Node {
     system.addAll(DefinitionTables.all());
     system.addAll(CatalogTables.all());
     system.add(new StatActivity());
-    QueryEngine engine = Queries.start(host, ledger, data.store(), data.lookup(), system);
+    Queries engine = Queries.start(host, ledger, data.store(), data.lookup(), system);
     Sessions sessions =
         Sessions.start(host, ledger, lag, data.ingest(), TimedQueries.of(host, engine));
     sessions.backends().serve();
     subscribers.start(sessions);
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
-    return List.of(
-        HttpServer.start(
-            host, sessions, Addresses.resolve(config.listenAt(NodeConfig.HTTP_PORT_OFFSET)), tls),
-        PgServer.start(host, sessions, Addresses.resolve(config.listen()), tls));
+    List<Door> doors =
+        List.of(
+            HttpServer.start(
+                host,
+                sessions,
+                Addresses.resolve(config.listenAt(NodeConfig.HTTP_PORT_OFFSET)),
+                tls),
+            PgServer.start(host, sessions, Addresses.resolve(config.listen()), tls));
+    RestartMark mark = new RestartMark(host, ledger, data.stock());
+    return new Serving(doors, new OrderlyStop(host, ledger, mark, doors, engine::isWorking));
+  }
+
+  private static void leave(WinnowException refusal) {
+    try {
+      System.err.println("winnow: " + refusal.getMessage() + "\n" + refusal.hint());
+      System.err.close();
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
   }
 
   private static void halt(Throwable broken) {

@@ -85,7 +85,13 @@ final class SysTables {
             .number("level", n -> ledger.state().releases().of(n.member.id()).level())
             .text(
                 "lagging",
-                n -> n.member.up() && n.member.lagging() != null ? n.member.lagging().word() : ""),
+                n -> n.member.up() && n.member.lagging() != null ? n.member.lagging().word() : "")
+            .flag("restarting", n -> n.member.restarting()),
+        new Listing<>("stops", shown -> health.coverage(shown.catalog()).stops())
+            .number("node", StopCheck.Answer::node)
+            .text("zone", StopCheck.Answer::zone)
+            .flag("may_stop", answer -> answer.obstacle().isEmpty())
+            .text("obstacle", StopCheck.Answer::obstacle),
         new Listing<Coverage>("coverage", shown -> List.of(health.coverage(shown.catalog())))
             .number("watermark", o -> o.state().watermark())
             .number("numbered", o -> o.state().order().numbered())

@@ -63,6 +63,7 @@ public enum Setting {
   REPAIR_DOWN_MILLIS("repair.downMillis", 60_000),
   SCRUB_BYTES_PER_SECOND("scrub.bytesPerSecond", 32 << 20),
   SCRUB_PAUSE_MILLIS("scrub.pauseMillis", 20_000),
+  STOP_GRACE_MILLIS("stop.graceMillis", 20_000),
   STORE_OPEN_SEGMENTS("store.openSegments", 2_048),
   STORE_RESERVE_BYTES("store.reserveBytes"),
   STORE_VOLUME_SEGMENTS("store.volumeSegments", 1_024);

@@ -11,18 +11,25 @@ import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.base.wire.Codec;
 
 /**
  * The header of everything sent between nodes. Big-endian: length of the rest (4 bytes), {@link
- * #VERSION} (1), lane (1), kind (1), call (8), tag (4), cluster (8), from (4), to (4), then the
- * body as Codec writes it.
+ * #VERSION} (1), lane (1), kind (1), call (8), tag (4), cluster (8), from (4), to (4), level (1),
+ * then the body as Codec writes it.
  *
  * @param call pairs an answer with its request
  * @param tag names the class of a message or request
+ * @param level the cluster's, as the sender knows it. Its receiver thus knows of a level before it
+ *     has to pass on anything that needs it.
  */
-record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
+record Frame(Kind kind, long call, int tag, long cluster, int from, int to, int level) {
   static final byte VERSION = 6;
+
+  Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
+    this(kind, call, tag, cluster, from, to, ClusterLevel.current());
+  }
 
   enum Kind {
     MESSAGE,
@@ -81,7 +88,8 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
         in.readInt(),
         in.readLong(),
         in.readInt(),
-        in.readInt());
+        in.readInt(),
+        in.readUnsignedByte());
   }
 
   Frame reply(Kind replyKind) {
@@ -114,7 +122,12 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
     try {
       Message.Lane lane = body instanceof Message message ? message.lane() : Message.Lane.CONTROL;
       out.writeInt(0).writeByte(VERSION).writeByte(lane.ordinal()).writeByte(kind.ordinal());
-      out.writeLong(call).writeInt(tag).writeLong(cluster).writeInt(from).writeInt(to);
+      out.writeLong(call)
+          .writeInt(tag)
+          .writeLong(cluster)
+          .writeInt(from)
+          .writeInt(to)
+          .writeByte(level);
       Codec.write(borrowing == null ? out : borrowing, bodyType, body);
       ByteBuf frame = borrowing == null ? out.retain() : borrowing.whole();
       int bytes = frame.readableBytes();

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Patience;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.base.wire.Codec;
 
 /**
@@ -270,6 +271,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
       if (frame.kind() == Frame.Kind.FAILURE) {
         throw ((Frame.Failure) Codec.read(in, Frame.Failure.class)).toException();
       }
+      ClusterLevel.reached(frame.level());
       call.answer.complete(Codec.read(in, call.answerType));
     } catch (WinnowException failure) {
       call.answer.completeExceptionally(failure);

@@ -17,6 +17,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -45,6 +47,7 @@ import winnow.base.host.Patience;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.base.wire.Codec;
 
 /** The real network: TCP connections made on first use, under mutual TLS given credentials. */
@@ -84,6 +87,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
               1, new DefaultThreadFactory("control", true), NioIoHandler.newFactory())
           .next();
 
+  private final ChannelGroup channels = new DefaultChannelGroup(control, /* stayClosed= */ true);
   private final Bootstrap dialer;
   private final Resolver resolver;
   private final Traffic traffic;
@@ -114,13 +118,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .option(ChannelOption.RECVBUF_ALLOCATOR, FrameReader.readSizes())
             .handler(pipeline(dialingTls, false));
     ChannelHandler accepting = pipeline(acceptingTls, true);
-    new ServerBootstrap()
-        .group(threads)
-        .channel(NioServerSocketChannel.class)
-        .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childHandler(new LaneMark(this::threadsOf, accepting))
-        .bind(Addresses.resolve(address))
-        .syncUninterruptibly();
+    channels.add(
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(new LaneMark(this::threadsOf, accepting))
+            .bind(Addresses.resolve(address))
+            .syncUninterruptibly()
+            .channel());
     control.execute(this::tickPatience);
     threads.scheduleWithFixedDelay(
         this::tick, Link.TICK_MILLIS, Link.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -220,6 +226,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return sought.copy().completeOnTimeout(false, millis, TimeUnit.MILLISECONDS).join();
   }
 
+  /**
+   * Ends all links for good. The JVM stands still for 300 ms before it ends, with its sockets open.
+   */
+  public void hangUp() {
+    channels.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
+  }
+
   @Override
   public void close() {
     for (EventLoopGroup group : List.of(threads, bulkThreads, control)) {
@@ -247,7 +260,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private ByteBuf frame(Frame.Kind kind, long call, int to, Message body, boolean borrows) {
     Identity me = identity;
-    Frame header = new Frame(kind, call, Codec.tag(body.getClass()), me.cluster, me.self, to);
+    Frame header = new Frame(kind, call, Codec.tagToSend(body.getClass()), me.cluster, me.self, to);
     return traffic.sent(body.getClass(), header.with(body.getClass(), body, borrows));
   }
 
@@ -340,6 +353,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        channels.add(channel);
 
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
@@ -385,6 +399,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
       Class<?> type = Boolean.class;
       try {
         checkAddressee(frame);
+        if (frame.cluster() != 0 && frame.cluster() == identity.cluster) {
+          ClusterLevel.reached(frame.level());
+        }
         // The sender's own pings are stuck behind a frame that had to wait.
         if (frame.kind() == Frame.Kind.PING || arrival.room().waited()) {
           Frame pong = new Frame(Frame.Kind.PONG, 0, 0, frame.cluster(), frame.to(), frame.from());

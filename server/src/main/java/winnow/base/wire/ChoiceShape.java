@@ -14,11 +14,13 @@ import winnow.base.wire.schema.TypeName;
 /** A sealed interface as one of its numbered cases. */
 final class ChoiceShape implements Shape {
   private final Section section;
+  private final LevelGate gate;
   private final Map<Class<?>, Integer> numbers = new HashMap<>();
   private final Map<Integer, Class<?>> byNumber = new HashMap<>();
 
   ChoiceShape(Class<?> type) {
     section = Sections.on(Section.Sort.CHOICE, type);
+    gate = new LevelGate(section);
     Map<String, Class<?>> cases = cases(type);
     for (Section.Line line : section.lines()) {
       if (!line.isRetired()) {
@@ -50,8 +52,10 @@ final class ChoiceShape implements Shape {
   @Override
   public void write(ByteBuf out, int number, Object value) {
     Class<?> actual = value instanceof Enum<?> e ? e.getDeclaringClass() : value.getClass();
+    int chosen = requireNonNull(numbers.get(actual));
+    gate.pass(chosen);
     Wire.putKey(out, number, Wire.CASE);
-    Shapes.of(actual).write(out, requireNonNull(numbers.get(actual)), value);
+    Shapes.of(actual).write(out, chosen, value);
   }
 
   @Override

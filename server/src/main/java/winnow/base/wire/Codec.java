@@ -33,12 +33,16 @@ import winnow.base.wire.schema.Sections;
  * </pre>
  */
 public final class Codec {
-  private static final ClassValue<Integer> TAGS =
+  private record Tag(int number, LevelGate gate) {}
+
+  private static final ClassValue<Tag> TAGS =
       new ClassValue<>() {
         @Override
-        protected Integer computeValue(Class<?> type) {
-          List<Section.Line> lines = Sections.on(Section.Sort.MESSAGE, type).lines();
-          return lines.isEmpty() ? type.getName().hashCode() : lines.getFirst().number();
+        protected Tag computeValue(Class<?> type) {
+          Section section = Sections.on(Section.Sort.MESSAGE, type);
+          List<Section.Line> lines = section.lines();
+          int number = lines.isEmpty() ? type.getName().hashCode() : lines.getFirst().number();
+          return new Tag(number, new LevelGate(section));
         }
       };
 
@@ -58,6 +62,7 @@ public final class Codec {
     return type.cast(read(Unpooled.wrappedBuffer(bytes), type));
   }
 
+  /** Raises WRONG_STATE if the value holds something above the {@link ClusterLevel}. */
   public static void write(ByteBuf out, Type type, Object value) {
     Shapes.of(type).write(out, 0, value);
   }
@@ -77,7 +82,14 @@ public final class Codec {
 
   /** The number that stands for a message's class. */
   public static int tag(Class<?> type) {
-    return TAGS.get(type);
+    return TAGS.get(type).number;
+  }
+
+  /** The same for a message that is about to be sent, if the cluster's level allows that. */
+  public static int tagToSend(Class<?> type) {
+    Tag tag = TAGS.get(type);
+    tag.gate.pass(tag.number);
+    return tag.number;
   }
 
   static WinnowException unsupported(String message) {

@@ -4,11 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import winnow.base.row.Checksum;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.bytes.Wire;
 import winnow.base.wire.old.Positional;
+import winnow.base.wire.schema.Sections;
 
 /**
  * The stored form of one value: the format's name (a count and UTF-8), its version (4 bytes), the
@@ -19,7 +22,10 @@ import winnow.base.wire.old.Positional;
  * the very bytes that it always did, opens no other version, and its type cannot change.
  */
 public record Envelope<T>(String name, int version, Class<T> type) {
+  private static final Map<String, LevelGate> GATES = new ConcurrentHashMap<>();
+
   public byte[] seal(T value) {
+    GATES.computeIfAbsent(name, format -> new LevelGate(Sections.onFormat(format))).pass(version);
     ByteBuf out = Unpooled.buffer();
     Wire.putString(out, name);
     out.writeInt(version);

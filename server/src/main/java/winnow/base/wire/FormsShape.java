@@ -20,11 +20,13 @@ final class FormsShape implements Shape {
   private static final int FIRST = 1;
 
   private final Section section;
+  private final LevelGate gate;
   private final Shape current;
   private final int currentNumber;
 
   FormsShape(Class<?> type) {
     section = Sections.on(Section.Sort.FORMS, type);
+    gate = new LevelGate(section);
     Method toWire = method(type, "toWire");
     current =
         toWire == null
@@ -49,6 +51,7 @@ final class FormsShape implements Shape {
     if (currentNumber == FIRST) {
       current.write(out, number, value);
     } else {
+      gate.pass(currentNumber);
       Wire.putKey(out, number, Wire.CASE);
       current.write(out, currentNumber, value);
     }

@@ -27,6 +27,7 @@ final class RecordShape implements Shape {
           TreePMap.class, TreePMap.<Long, Object>empty());
 
   private final Section section;
+  private final LevelGate gate;
   private final Constructor<?> constructor;
 
   /** In the order of their numbers. */
@@ -37,6 +38,7 @@ final class RecordShape implements Shape {
 
   RecordShape(Class<?> type) {
     section = Sections.on(Section.Sort.RECORD, type);
+    gate = new LevelGate(section);
     RecordComponent[] components = type.getRecordComponents();
     Map<String, Integer> numbers =
         section.numbers(Arrays.stream(components).map(RecordComponent::getName).toList());
@@ -61,6 +63,7 @@ final class RecordShape implements Shape {
     for (Part part : parts) {
       Object value = Shapes.call(() -> part.accessor.invoke(record));
       if (value != null && !isLeftOut(value, absent[part.position])) {
+        gate.pass(part.number);
         part.shape().write(out, part.number, value);
       }
     }
@@ -94,7 +97,7 @@ final class RecordShape implements Shape {
   private void skip(ByteBuf in, int field) {
     int number = Wire.number(field);
     Section.Line line = section.line(number);
-    if (line == null && number < Section.FIRST_HINT) {
+    if (line == null && !section.isHint(number)) {
       throw new UnknownNumber(section, number);
     } else if (line != null && !line.isRetired()) {
       throw new IllegalArgumentException("field " + line.name() + " is out of order");

@@ -63,10 +63,15 @@ final class Shapes {
     Section section = Sections.on(Section.Sort.ENUM, type);
     List<Integer> numbers = List.copyOf(section.numbers(constantNames(type)).values());
     Object[] constants = type.getEnumConstants();
+    LevelGate gate = new LevelGate(section);
     return Shape.of(
         Object.class,
         Wire.NUMBER,
-        (out, value) -> Wire.putLong(out, numbers.get(((Enum<?>) value).ordinal())),
+        (out, value) -> {
+          int number = numbers.get(((Enum<?>) value).ordinal());
+          gate.pass(number);
+          Wire.putLong(out, number);
+        },
         in -> {
           int number = Math.toIntExact(Wire.getLong(in));
           int ordinal = numbers.indexOf(number);

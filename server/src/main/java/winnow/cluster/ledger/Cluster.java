@@ -66,10 +66,28 @@ public record Cluster(
     return member != null && member.up() && member.phase() != Member.Phase.RETIRED;
   }
 
-  /** Whether a member is up, but so much slower than its peers that nobody should wait for it. */
+  /**
+   * Whether a member is up, but nobody should wait for it: it is much slower than its peers, or is
+   * restarting.
+   */
   public boolean lags(int memberId) {
     Member member = members.get(memberId);
-    return member != null && member.lagging() != null && isUp(memberId);
+    return member != null && (member.lagging() != null || member.restarting()) && isUp(memberId);
+  }
+
+  public boolean isRestarting(int memberId) {
+    Member member = members.get(memberId);
+    return member != null && member.restarting();
+  }
+
+  /**
+   * Whether half of the nodes would be left to do this one's work. Not so when all are told to
+   * stop.
+   */
+  public boolean mayGoRound(int memberId) {
+    return 2
+            * active.stream().filter(other -> other.id() != memberId && !other.restarting()).count()
+        >= active.size();
   }
 
   /**
@@ -77,7 +95,9 @@ public record Cluster(
    * Their work goes to the others, who must not be overwhelmed in turn.
    */
   public boolean mayLag(int memberId) {
-    return active.stream().filter(other -> other.id() != memberId && lags(other.id())).count()
+    return active.stream()
+            .filter(other -> other.id() != memberId && other.up() && other.lagging() != null)
+            .count()
         < Math.max(tolerance(), active.size() / MEMBERS_PER_LAGGARD);
   }
 

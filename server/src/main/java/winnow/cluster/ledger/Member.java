@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param writable false while its disk is full or failing, or it lacks rows it should hold
  * @param lagging null unless it is much slower than its peers. Others then go round it where they
  *     can. It too is only a hint.
+ * @param restarting from when it is told to stop until it has started again and caught up. Others
+ *     go round it as if it lagged.
  */
 public record Member(
     int id,
@@ -22,7 +24,8 @@ public record Member(
     boolean up,
     boolean writable,
     boolean voter,
-    @Nullable LagCause lagging) {
+    @Nullable LagCause lagging,
+    boolean restarting) {
   /** One that does not lag. */
   public Member(
       int id,
@@ -32,7 +35,7 @@ public record Member(
       boolean up,
       boolean writable,
       boolean voter) {
-    this(id, identity, place, phase, up, writable, voter, null);
+    this(id, identity, place, phase, up, writable, voter, null, false);
   }
 
   /** Where a node is. Addresses are HOST:PORT, and the zone is empty if none was named. */
@@ -64,27 +67,31 @@ public record Member(
   }
 
   Member at(Place changed) {
-    return new Member(id, identity, changed, phase, up, writable, voter, lagging);
+    return new Member(id, identity, changed, phase, up, writable, voter, lagging, restarting);
   }
 
   Member in(Phase changed) {
-    return new Member(id, identity, place, changed, up, writable, voter, lagging);
+    return new Member(id, identity, place, changed, up, writable, voter, lagging, restarting);
   }
 
   Member withUp(boolean changed) {
-    return new Member(id, identity, place, phase, changed, writable, voter, lagging);
+    return new Member(id, identity, place, phase, changed, writable, voter, lagging, restarting);
   }
 
   Member withWritable(boolean changed) {
-    return new Member(id, identity, place, phase, up, changed, voter, lagging);
+    return new Member(id, identity, place, phase, up, changed, voter, lagging, restarting);
   }
 
   Member withVote(boolean changed) {
-    return new Member(id, identity, place, phase, up, writable, changed, lagging);
+    return new Member(id, identity, place, phase, up, writable, changed, lagging, restarting);
   }
 
   Member withLagging(@Nullable LagCause changed) {
-    return new Member(id, identity, place, phase, up, writable, voter, changed);
+    return new Member(id, identity, place, phase, up, writable, voter, changed, restarting);
+  }
+
+  Member withRestarting(boolean changed) {
+    return new Member(id, identity, place, phase, up, writable, voter, lagging, changed);
   }
 
   /** Whether new copies of anything may be put here. */

@@ -8,9 +8,16 @@ import winnow.base.row.WinnowException;
 
 /** Changes to the membership. */
 public sealed interface MemberCommand extends Command {
-  /** The first entry. The founder becomes member 1. */
-  record Found(long clusterId, long hashSeed, int tolerance, long identity, Member.Place place)
+  /**
+   * The first entry. The founder becomes member 1, and the cluster begins at its release's level.
+   */
+  record Found(
+      long clusterId, long hashSeed, int tolerance, long identity, Member.Place place, int level)
       implements MemberCommand {
+    public Found(long clusterId, long hashSeed, int tolerance, long identity, Member.Place place) {
+      this(clusterId, hashSeed, tolerance, identity, place, Release.OWN.level());
+    }
+
     @Override
     public LedgerState apply(LedgerState state) {
       if (!state.cluster().members().isEmpty()) {
@@ -21,6 +28,7 @@ public sealed interface MemberCommand extends Command {
           .with(
               new Cluster(clusterId, hashSeed, tolerance, TreePMap.empty(), Seats.NONE)
                   .with(founder))
+          .with(state.releases().at(Math.max(level, state.releases().level())))
           .with(KeyMap.allOn(founder.id(), state.index()));
     }
   }
@@ -74,6 +82,17 @@ public sealed interface MemberCommand extends Command {
         throw new WinnowException(SqlState.WRONG_STATE, "too many nodes lag already");
       }
       return put(state, find(state, member).withLagging(cause));
+    }
+  }
+
+  /** Marks a member that is about to stop, or takes the mark away once it has caught up again. */
+  record SetRestarting(int member, boolean restarting) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      if (restarting && !state.cluster().mayGoRound(member)) {
+        throw new WinnowException(SqlState.WRONG_STATE, "too few nodes are left to take over");
+      }
+      return put(state, find(state, member).withRestarting(restarting));
     }
   }
 

@@ -2,18 +2,30 @@ package winnow.cluster.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
+
 /**
  * A release of Winnow.
  *
  * @param level the highest {@link Releases#level} at which it can run
  */
 public record Release(String name, int level) {
-  /** The first level, which is that of 0.6.0. */
-  static final int FIRST_LEVEL = 1;
 
-  /** This one. Raise its level with anything that the last release could not read. */
   public static final Release OWN =
       new Release(
           requireNonNullElse(Release.class.getPackage().getImplementationVersion(), "unreleased"),
-          FIRST_LEVEL);
+          ClusterLevel.highest());
+
+  /** Throws if it is too old for a cluster at that level. */
+  public void requireFitFor(int clusterLevel) {
+    if (clusterLevel > level) {
+      throw new WinnowException(
+          SqlState.NOT_SUPPORTED,
+          "the cluster has been upgraded to level %d, and release %s has level %d"
+              .formatted(clusterLevel, name, level),
+          "Start this node with the release that the others run.");
+    }
+  }
 }

@@ -10,8 +10,7 @@ public sealed interface ReleaseCommand extends Command {
   record Announce(int member, Release release) implements ReleaseCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      Releases known = state.releases();
-      return state.with(new Releases(known.level(), known.announced().plus(member, release)));
+      return state.with(state.releases().with(member, release));
     }
   }
 
@@ -42,7 +41,7 @@ public sealed interface ReleaseCommand extends Command {
             "not all nodes run a release of level " + level + ": " + behind + " do not",
             "Upgrade or retire them. sys.nodes shows each node's release.");
       }
-      return state.with(new Releases(level, known.announced()));
+      return state.with(known.at(level));
     }
   }
 }

@@ -1,8 +1,7 @@
 package winnow.cluster.ledger;
 
 import org.pcollections.TreePMap;
-import winnow.base.row.SqlState;
-import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 
 /**
  * Which releases the members run, and what they may use.
@@ -11,23 +10,20 @@ import winnow.base.row.WinnowException;
  * @param announced by member id
  */
 public record Releases(int level, TreePMap<Integer, Release> announced) {
-  static final Releases NONE = new Releases(Release.FIRST_LEVEL, TreePMap.empty());
+  static final Releases NONE = new Releases(ClusterLevel.FIRST, TreePMap.empty());
 
-  private static final Release UNKNOWN = new Release("", Release.FIRST_LEVEL);
+  private static final Release UNKNOWN = new Release("", ClusterLevel.FIRST);
 
   /** It has no name until the member has announced one. */
   public Release of(int member) {
     return announced.getOrDefault(member, UNKNOWN);
   }
 
-  /** Throws if this node's release is too old for the cluster. */
-  public void requireOwn() {
-    if (level > Release.OWN.level()) {
-      throw new WinnowException(
-          SqlState.NOT_SUPPORTED,
-          "the cluster has been upgraded to level %d, and release %s has level %d"
-              .formatted(level, Release.OWN.name(), Release.OWN.level()),
-          "Start this node with the release that the others run.");
-    }
+  Releases at(int changed) {
+    return new Releases(changed, announced);
+  }
+
+  Releases with(int member, Release release) {
+    return new Releases(level, announced.plus(member, release));
   }
 }

@@ -91,7 +91,7 @@ final class Chains {
               calls.remove(id);
             });
     Class<?> type = request.getClass();
-    passOn(new Pass(self, id, chain, Codec.tag(type), Handlers.encode(type, request)));
+    passOn(new Pass(self, id, chain, Codec.tagToSend(type), Handlers.encode(type, request)));
     return answers;
   }
 

@@ -124,7 +124,7 @@ public final class Overlay implements Network {
         message.lane() == Message.Lane.CONTROL ? Message.Lane.QUICK : message.lane();
     Class<?> type = message.getClass();
     return new Packet(
-        ledger.self(), node, MAX_HOPS, lane, Codec.tag(type), Handlers.encode(type, message));
+        ledger.self(), node, MAX_HOPS, lane, Codec.tagToSend(type), Handlers.encode(type, message));
   }
 
   private void tell(int last, Packet packet) {

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import winnow.base.wire.ClusterLevel;
+import winnow.cluster.ledger.Release;
 
 /**
  * The committed entries that this node has applied, whether its own Raft server or a relay brought
@@ -89,7 +91,7 @@ public final class History {
 
   /** Skips ahead to a snapshot, or checks an earlier one against this history. */
   public void install(Image other) {
-    other.state().releases().requireOwn();
+    adoptLevel(other);
     if (other.index() <= index()) {
       require(other.lineage().tip());
     } else if (!other.lineage().contains(image.lineage().tip())) {
@@ -124,8 +126,14 @@ public final class History {
     return newestFirst.reversed();
   }
 
+  private static void adoptLevel(Image committed) {
+    int level = committed.state().releases().level();
+    Release.OWN.requireFitFor(level);
+    ClusterLevel.reached(level);
+  }
+
   private void advance(LedgerEntry entry, Image next) {
-    next.state().releases().requireOwn();
+    adoptLevel(next);
     term = entry.term();
     recent.addLast(entry);
     recentBytes += entry.bytes().length;

@@ -84,7 +84,9 @@ public final class HttpServer implements Door.Protocol {
   public void converse(Pipe pipe) {
     RequestGuard guard = new RequestGuard(node, tls != null);
     for (boolean open = true; open; ) {
+      pipe.setResting(true);
       HttpRequest request = (HttpRequest) pipe.take(IDLE_MILLIS);
+      pipe.setResting(false);
       try (Exchange exchange = new Exchange(pipe, request)) {
         try {
           route(pipe, guard, exchange);
@@ -110,7 +112,7 @@ public final class HttpServer implements Door.Protocol {
     guard.checkOrigin(exchange);
     switch (url.route()) {
       case "GET /health" -> text(exchange, TEXT, "up\n");
-      case "GET /ready" -> ready(exchange);
+      case "GET /ready" -> ready(pipe, exchange);
       default -> {
         Session.Login login = guard.login(exchange);
         pipe.admit();
@@ -182,7 +184,8 @@ public final class HttpServer implements Door.Protocol {
     }
   }
 
-  private void ready(Exchange exchange) {
+  private void ready(Pipe pipe, Exchange exchange) {
+    pipe.requireOpenDoor();
     boolean hasMajority =
         node.ledger()
             .read()

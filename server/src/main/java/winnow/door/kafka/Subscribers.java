@@ -162,7 +162,7 @@ public final class Subscribers {
   /** By rendezvous hashing, so that a node's coming or going moves only its own place. */
   private static List<Integer> chosen(Subscription subscription, LedgerState state) {
     return state.cluster().active().stream()
-        .filter(Member::up)
+        .filter(member -> member.up() && !member.restarting())
         .map(Member::id)
         .sorted(
             Comparator.comparingLong(

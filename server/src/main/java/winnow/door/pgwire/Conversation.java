@@ -46,7 +46,14 @@ final class Conversation {
   void run() {
     ready();
     while (true) {
+      if (pipe.isDismissed()) {
+        out.releaseAll();
+        throw Pipe.dismissal();
+      }
       int type = in.next(session.idleLimitMillis());
+      if ("Hdcf".indexOf(type) < 0) {
+        pipe.setResting(false);
+      }
       switch (type) {
         case 'X' -> {
           out.releaseAll();
@@ -165,5 +172,6 @@ final class Conversation {
     pipe.requireNotExpelled();
     backend.idle();
     out.ready(session.status());
+    pipe.setResting(session.status() == Session.Status.IDLE);
   }
 }

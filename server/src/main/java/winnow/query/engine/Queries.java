@@ -119,10 +119,12 @@ public final class Queries implements QueryEngine {
   private final Interner<Field> fields = Interners.newWeakInterner();
 
   private final Shared shared;
+  private final Exchanges exchanges;
   private final Ledger ledger;
   private final Cache<Text, Entry> plans;
 
-  private Queries(Shared shared, Ledger ledger, long planCacheBytes) {
+  private Queries(Shared shared, Exchanges exchanges, Ledger ledger, long planCacheBytes) {
+    this.exchanges = exchanges;
     this.ledger = ledger;
     this.shared = shared;
     this.plans =
@@ -134,7 +136,7 @@ public final class Queries implements QueryEngine {
   }
 
   /** Also starts serving this node's copies to the queries of other nodes. */
-  public static QueryEngine start(
+  public static Queries start(
       Host host, Ledger ledger, Store store, KeyLookup keys, List<SystemTable> systemTables) {
     ReaderCores cores = new ReaderCores(host, ledger);
     Workspace workspace = new Workspace(host, cores::ownCores, new Stamps(host, ledger));
@@ -142,6 +144,7 @@ public final class Queries implements QueryEngine {
         host.settings().getLong(Setting.QUERY_CACHE_BYTES, HeapShare.AGGREGATE_CACHE.of(host));
     Reads reads = Reads.start(host, ledger, store, workspace, cores);
     workspace.findWinnersWith(new Winners(ledger, keys, reads));
+    Exchanges exchanges = Exchanges.start(host, ledger, reads, workspace, cores);
     Shared shared =
         new Shared(
             host.network(),
@@ -149,7 +152,7 @@ public final class Queries implements QueryEngine {
             workspace,
             reads,
             keys,
-            new Shuffling(host, Exchanges.start(host, ledger, reads, workspace, cores)),
+            new Shuffling(host, exchanges),
             new AggregateCache(host, ledger.self(), cacheBytes),
             new TopGroups.Hints(host),
             new ReadCosts(),
@@ -161,7 +164,7 @@ public final class Queries implements QueryEngine {
                 .collect(
                     Collectors.toMap(
                         table -> table.schema() + "." + table.name(), table -> table)));
-    return new Queries(shared, ledger, PlanCaches.bytesForPlans(host));
+    return new Queries(shared, exchanges, ledger, PlanCaches.bytesForPlans(host));
   }
 
   @Override
@@ -177,6 +180,11 @@ public final class Queries implements QueryEngine {
     Text text = ((Statement) query).text;
     return entry(catalog, new Text(catalog.version(), text.sql, text.parameters, text.keys, true))
         .statement;
+  }
+
+  /** Whether this node is scanning or shuffling rows for a query of any node. */
+  public boolean isWorking() {
+    return shared.reads().isScanning() || exchanges.hasJobs();
   }
 
   @Override

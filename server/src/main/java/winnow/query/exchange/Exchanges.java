@@ -55,8 +55,10 @@ public final class Exchanges {
   }
 
   private final Shared shared;
+  private final Worker worker;
 
-  private Exchanges(Shared shared) {
+  private Exchanges(Worker worker, Shared shared) {
+    this.worker = worker;
     this.shared = shared;
   }
 
@@ -66,8 +68,10 @@ public final class Exchanges {
     int fixed = host.settings().getInt(Setting.EXCHANGE_THREADS, 0);
     IntSupplier threads = () -> fixed > 0 ? fixed : Math.min(MAX_DEFAULT_THREADS, cores.threads());
     int usual = Math.clamp(host.cores() / 2, Math.min(2, host.cores()), MAX_DEFAULT_THREADS);
-    new Worker(host, ledger, reads, workspace, threads).serve();
+    Worker worker = new Worker(host, ledger, reads, workspace, threads);
+    worker.serve();
     return new Exchanges(
+        worker,
         new Shared(
             host,
             ledger,
@@ -75,6 +79,10 @@ public final class Exchanges {
             fixed > 0 ? fixed : usual,
             workspace.memoryBytes(),
             host.meters().counter("winnow.exchange.retries")));
+  }
+
+  public boolean hasJobs() {
+    return worker.hasJobs();
   }
 
   /** Enough buckets for every thread, and for each to fit in memory. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntSupplier;
@@ -57,7 +58,7 @@ final class Worker {
   private final ExecutorService pool =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("exchange-", 0).factory());
 
-  private final Map<Long, Lease> jobs = new HashMap<>();
+  private final Map<Long, Lease> jobs = new ConcurrentHashMap<>();
 
   /** A job's end travels in another lane than its stages, and may overtake them. */
   private final Set<Long> dropped = new HashSet<>();
@@ -87,6 +88,11 @@ final class Worker {
     this.maxBusyShares = Math.max(MAX_YOUNG_SHARES, workspace.memoryBytes() / MEMORY_PER_SHARE);
     this.loop = host.loop("exchange");
     this.fetches = host.loop("exchange-fetch");
+  }
+
+  /** Safe from any thread. */
+  boolean hasJobs() {
+    return !jobs.isEmpty();
   }
 
   void serve() {

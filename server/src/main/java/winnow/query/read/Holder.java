@@ -74,6 +74,10 @@ final class Holder {
     rows = new RowFetch(host, loop, ledger, store, this::fetchRow);
   }
 
+  boolean isScanning() {
+    return !turns.isEmpty();
+  }
+
   static Holder start(
       Host host, Ledger ledger, Store store, Workspace workspace, ReaderCores cores, Loop loop) {
     Holder holder = new Holder(host, ledger, store, workspace, cores, loop);

@@ -97,6 +97,10 @@ public final class Reads {
     return shared.volumes();
   }
 
+  public boolean isScanning() {
+    return holder.isScanning();
+  }
+
   public RowFetch rowFetch() {
     return holder.rowFetch();
   }

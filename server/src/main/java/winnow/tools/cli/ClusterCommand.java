@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
       "%nExamples:",
       "  winnow cluster up --nodes 5 --dir data",
       "  winnow cluster start --dir data --node 2",
+      "  winnow cluster restart --dir data",
       "  winnow cluster down --dir data"
     })
 final class ClusterCommand {
@@ -39,6 +40,11 @@ final class ClusterCommand {
               description = "When founding: how many nodes may be lost for good.")
           @Nullable Integer tolerance,
       @Option(
+              names = "--zones",
+              paramLabel = "Z",
+              description = "Puts node i in the zone 'zone-k', where k is i modulo Z.")
+          @Nullable Integer zones,
+      @Option(
               names = "--set",
               converter = SettingName.class,
               paramLabel = "NAME=NUMBER",
@@ -48,6 +54,9 @@ final class ClusterCommand {
     List<String> assignments =
         settings == null ? List.of() : settings.entrySet().stream().map(Object::toString).toList();
     LocalCluster cluster = LocalCluster.plan(folder, nodes, port, memory, assignments);
+    if (zones != null) {
+      cluster.spreadOver(zones);
+    }
     if (!cluster.up(tolerance)) {
       System.out.println(
           "Copies are still missing. winnow status says how many nodes may be lost.");
@@ -68,6 +77,24 @@ final class ClusterCommand {
           int node)
       throws IOException {
     System.out.println(LocalCluster.open(folder).start(node));
+  }
+
+  @Command(
+      description =
+          "Restarts the nodes with this release, a node or a zone at a time, while the rest serve.")
+  void restart(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "DIR",
+              description = "The cluster's folder.")
+          Path folder,
+      @Option(names = "--node", paramLabel = "I", description = "Only this one, from 0.")
+          @Nullable Integer node,
+      @Option(names = "--zone", paramLabel = "ZONE", description = "Only those of this zone.")
+          @Nullable String zone)
+      throws IOException {
+    new RollingRestart(LocalCluster.open(folder), System.out::println).run(node, zone);
   }
 
   @Command(description = "Stops all nodes.")

@@ -99,6 +99,19 @@ final class LocalCluster {
     return cluster;
   }
 
+  void spreadOver(int zones) {
+    if (zones < 1) {
+      throw refusal("--zones takes 1 or more", null);
+    }
+    saved.setProperty("zones", String.valueOf(zones));
+  }
+
+  /** Empty if the cluster has no zones. */
+  String zoneOf(int position) {
+    String zones = saved.getProperty("zones");
+    return zones == null ? "" : "zone-" + position % Integer.parseInt(zones);
+  }
+
   /** Those that its nodes are started with. */
   List<String> settings() {
     List<String> all = lasting(Stream.of(saved.getProperty("settings", "").split(" ")));
@@ -194,6 +207,19 @@ final class LocalCluster {
     return name + " runs, and will serve once enough of the voters are back.";
   }
 
+  /** Starts these nodes together, and returns when they serve. */
+  void resume(List<Integer> positions) throws IOException {
+    Map<Integer, Process> launched = new LinkedHashMap<>();
+    for (int position : positions) {
+      launched.put(position, launch(position, false, null));
+    }
+    for (int position : positions) {
+      if (!awaitServing(position, launched.get(position), UP_PATIENCE)) {
+        throw node(position).failure("does not serve");
+      }
+    }
+  }
+
   /** Null unless the node waits for others while some are not even running. */
   private @Nullable Absentees awaitServingOrAbsentees(int position, @Nullable Process process)
       throws IOException {
@@ -260,6 +286,9 @@ final class LocalCluster {
               .mapToObj(this::address)
               .collect(Collectors.joining(",", "--join=", "")));
     }
+    if (!zoneOf(position).isEmpty()) {
+      options.add("--zone=" + zoneOf(position));
+    }
     settings().forEach(setting -> options.add("--set=" + setting));
     int cores = Runtime.getRuntime().availableProcessors();
     int share = nodes() <= NODES_SHARING_ALL_CORES ? cores : Math.max(2, 2 * cores / nodes());
@@ -277,7 +306,7 @@ final class LocalCluster {
     return listens(position);
   }
 
-  private boolean listens(int position) {
+  boolean listens(int position) {
     try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), port() + position)) {
       return true;
     } catch (IOException _) {
@@ -318,7 +347,7 @@ final class LocalCluster {
     }
   }
 
-  private static boolean poll(BooleanSupplier condition, Duration patience) {
+  static boolean poll(BooleanSupplier condition, Duration patience) {
     long deadline = System.nanoTime() + patience.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() > deadline) {
@@ -340,7 +369,7 @@ final class LocalCluster {
     return saved.containsKey("founded");
   }
 
-  private int nodes() {
+  int nodes() {
     return Integer.parseInt(saved.getProperty("nodes", "0"));
   }
 
@@ -352,7 +381,7 @@ final class LocalCluster {
     return "127.0.0.1:" + (port() + position);
   }
 
-  private LocalNode node(int position) {
+  LocalNode node(int position) {
     return new LocalNode(folder, position);
   }
 

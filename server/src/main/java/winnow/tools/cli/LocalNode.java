@@ -2,10 +2,13 @@ package winnow.tools.cli;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +16,7 @@ import winnow.base.host.LocalDisk;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.node.LocalNames;
+import winnow.node.Node;
 
 /** One process of a local cluster, known by its folder and its pid file. */
 record LocalNode(Path clusterFolder, int position) {
@@ -47,6 +51,19 @@ record LocalNode(Path clusterFolder, int position) {
     new LocalDisk(clusterFolder)
         .replace(name(".pid"), (process.pid() + "\n").getBytes(StandardCharsets.UTF_8));
     return process;
+  }
+
+  /**
+   * Whether no process has its folder. One that is ending has it for longer than it has a command
+   * line.
+   */
+  boolean isVacant() {
+    try (FileChannel lock =
+        FileChannel.open(file("").resolve(Node.LOCK_FILE), StandardOpenOption.WRITE)) {
+      return lock.tryLock() != null;
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable);
+    }
   }
 
   void forgetProcess() throws IOException {

@@ -8,25 +8,54 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 
 /** {@code winnow status}. */
 @Command(
     name = "status",
     description = "Shows the nodes, the watermark, what holds it back, and the copies.",
-    footer = {"%nExample:", "  winnow status --url postgresql://winnow@db1:5433,db2:5433/winnow"})
+    footer = {
+      "%nExamples:",
+      "  winnow status --url postgresql://winnow@db1:5433,db2:5433/winnow",
+      "  winnow status --may-stop-zone b"
+    })
 final class StatusCommand implements Callable<Integer> {
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin Endpoint endpoint = new Endpoint();
+
+  @ArgGroup @Nullable Candidate candidate;
+
+  /** What an operator would like to stop. */
+  static final class Candidate {
+    @Option(
+        names = "--may-stop-node",
+        paramLabel = "ID",
+        description = "Only says whether the others would serve without it. Exits with 1 if not.")
+    int node;
+
+    @Option(
+        names = "--may-stop-zone",
+        paramLabel = "ZONE",
+        description = "The same for all nodes of a zone.")
+    String zone = "";
+  }
 
   @Override
   public Integer call() throws SQLException {
     PrintWriter out = spec.commandLine().getOut();
     try (Connection connection = endpoint.connect();
         Statement statement = connection.createStatement()) {
+      if (candidate != null) {
+        return mayStop(out, statement, candidate) ? 0 : 1;
+      }
       try (ResultSet c = statement.executeQuery("SELECT * FROM sys.coverage")) {
         c.next();
         out.printf(
@@ -51,19 +80,39 @@ final class StatusCommand implements Callable<Integer> {
           out,
           statement,
           """
-          SELECT id AS node, rtrim(sql || ' ' || local_name) AS address, zone,
-            CASE WHEN NOT up THEN 'down' WHEN NOT writable THEN 'not writable'
-              WHEN lagging <> '' THEN 'lagging'
+          SELECT id AS node, rtrim(sql || ' ' || local_name) AS address, n.zone,
+            CASE WHEN NOT up THEN 'down' WHEN restarting THEN 'restarting'
+                 WHEN NOT writable THEN 'not writable' WHEN lagging <> '' THEN 'lagging'
                       WHEN phase = 'active' THEN 'up' ELSE phase END AS state,
             CASE WHEN leader THEN 'leader' WHEN voter THEN 'voter' ELSE '' END AS ledger,
-            extents, rows_held, key_ranges, release
-          FROM sys.nodes ORDER BY id
+            extents, rows_held, key_ranges,
+                 CASE WHEN may_stop THEN 'yes' ELSE 'no' END AS may_stop, release
+          FROM sys.nodes n LEFT JOIN sys.stops s ON s.node = id ORDER BY id
           """);
       print(
           out, statement, "SELECT name, winners, excluded, extents FROM sys.tables ORDER BY name");
     }
     out.flush();
     return 0;
+  }
+
+  private static boolean mayStop(PrintWriter out, Statement statement, Candidate asked)
+      throws SQLException {
+    String name = asked.zone.isEmpty() ? "node " + asked.node : "zone " + asked.zone;
+    try (ResultSet stops = statement.executeQuery("SELECT * FROM sys.stops")) {
+      while (stops.next()) {
+        if (stops.getInt("node") == asked.node
+            && (asked.node != 0 || stops.getString("zone").equals(asked.zone))) {
+          boolean may = stops.getBoolean("may_stop");
+          out.println(
+              name
+                  + (may ? " may stop now" : " must not stop now: " + stops.getString("obstacle")));
+          out.flush();
+          return may;
+        }
+      }
+    }
+    throw new WinnowException(SqlState.UNDEFINED_OBJECT, "the cluster has no " + name);
   }
 
   private static void print(PrintWriter out, Statement statement, String query)

@@ -24,6 +24,9 @@ final class Incompatibilities {
   private final Set<List<Object>> compared = new HashSet<>();
   private final List<String> found = new ArrayList<>();
 
+  /** What the reader has added must wait for a level above this. */
+  private int writersLevel;
+
   /**
    * Of two schemas.
    *
@@ -33,6 +36,38 @@ final class Incompatibilities {
     this.writer = writer;
     this.reader = reader;
     this.knowsNulls = knowsNulls;
+  }
+
+  /** Also finds what the later schema would let a node write while that release still runs. */
+  static List<String> since(Sections released, int level, Sections later) {
+    Incompatibilities search = new Incompatibilities(released, later, true);
+    search.writersLevel = level;
+    List<Line> messages =
+        released.all().stream()
+            .filter(each -> each.sort() == Sort.MESSAGE)
+            .flatMap(each -> each.lines().stream())
+            .toList();
+    for (Section section : later.all()) {
+      if (section.sort() == Sort.MESSAGE) {
+        search.compareLevels(new Section(Sort.MESSAGE, "", messages), section);
+      } else if (section.sort() == Sort.STORED) {
+        search.compareLevels(released.get(Sort.STORED, section.name()), section);
+      }
+    }
+    return search.within(released.all());
+  }
+
+  private void compareLevels(Section from, Section to) {
+    for (Line line : to.lines()) {
+      if (from.line(line.number()) == null
+          && line.since() <= writersLevel
+          && !line.isRetired()
+          && !to.isHint(line.number())) {
+        found.add(
+            "number %d of %s is new, so it needs a level above %d"
+                .formatted(line.number(), to.name(), writersLevel));
+      }
+    }
   }
 
   /** Within the formats and messages among these sections of the writer's. */
@@ -81,8 +116,10 @@ final class Incompatibilities {
     String from = written.name();
     String to = read.name();
     if (from.equals(Positional.SECOND_FORM)) {
-      compareForm(to, new Line(2, written.arguments().getFirst().name(), "", ""));
+      compareForm(
+          to, new Line(2, written.arguments().getFirst().name(), "", "", Section.FIRST_LEVEL));
     } else if (writer.has(Sort.FORMS, from) || reader.has(Sort.FORMS, to)) {
+      compareLevels(forms(writer, from), forms(reader, to));
       forms(writer, from).lines().stream()
           .filter(form -> !form.isRetired())
           .forEach(form -> compareForm(to, form));
@@ -103,7 +140,7 @@ final class Incompatibilities {
   private static Section forms(Sections schema, String type) {
     return schema.has(Sort.FORMS, type)
         ? schema.get(Sort.FORMS, type)
-        : new Section(Sort.FORMS, type, List.of(new Line(1, type, "", "")));
+        : new Section(Sort.FORMS, type, List.of(new Line(1, type, "", "", Section.FIRST_LEVEL)));
   }
 
   private void comparePlain(String place, TypeName written, TypeName read) {
@@ -127,6 +164,7 @@ final class Incompatibilities {
   }
 
   private void compareLines(Section from, Section to) {
+    compareLevels(from, to);
     for (Line written : from.lines()) {
       Line read = to.line(written.number());
       String place = "number " + written.number() + " of " + to.name();

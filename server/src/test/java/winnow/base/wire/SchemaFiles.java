@@ -54,10 +54,13 @@ record SchemaFiles(Map<String, String> texts) {
     return new Sections(Section.parse(text));
   }
 
-  /** These files as the classes need them. A class that has moved keeps its numbers. */
-  SchemaFiles updated(Collection<Class<?>> classes) {
+  /**
+   * These files as the classes need them. A class that has moved keeps its numbers, and what is new
+   * gets this level.
+   */
+  SchemaFiles updated(Collection<Class<?>> classes, int level) {
     Set<String> before = classNames(whole());
-    Set<String> after = classNames(new SchemaOfCode(classes, whole()).whole());
+    Set<String> after = classNames(new SchemaOfCode(classes, whole(), level).whole());
     Set<String> gone = Sets.difference(before, after);
     String text = String.join("", texts.values());
     for (String place : PLACES) {
@@ -71,7 +74,7 @@ record SchemaFiles(Map<String, String> texts) {
         }
       }
     }
-    var sections = new SchemaOfCode(classes, parse(text)).byFile();
+    var sections = new SchemaOfCode(classes, parse(text), level).byFile();
     return new SchemaFiles(new TreeMap<>(Maps.transformValues(sections, SchemaFiles::print)));
   }
 
@@ -100,6 +103,7 @@ record SchemaFiles(Map<String, String> texts) {
     StringBuilder text = new StringBuilder("\n" + heading + "\n");
     for (Section.Line line : section.lines()) {
       text.append(("  " + line.number() + " " + line.name() + " " + line.type()).stripTrailing());
+      text.append(line.since() > Section.FIRST_LEVEL ? " since " + line.since() : "");
       text.append(line.was().isEmpty() ? "\n" : " was " + line.was() + "\n");
     }
     return text.toString();

@@ -31,12 +31,15 @@ import winnow.base.wire.schema.TypeName;
 final class SchemaOfCode {
   private final Collection<Class<?>> classes;
   private final Sections earlier;
+  private final int level;
   private final Set<Class<?>> seen = new HashSet<>();
   private final Map<String, List<Section>> byFile = new TreeMap<>();
   private final List<Section> positional = new ArrayList<>();
   private final List<Section> stored;
 
-  SchemaOfCode(Collection<Class<?>> classes, Sections earlier) {
+  /** What the earlier schema lacks gets this level. */
+  SchemaOfCode(Collection<Class<?>> classes, Sections earlier, int level) {
+    this.level = level;
     this.classes = classes;
     this.earlier = earlier;
     classes.forEach(this::addFormats);
@@ -70,7 +73,8 @@ final class SchemaOfCode {
         Object value = Shapes.call(() -> field.get(null));
         Envelope<?> format =
             value instanceof OldFormat<?> old ? old.envelope() : (Envelope<?>) value;
-        Line line = new Line(format.version(), visit(format.type()), "", "");
+        int since = since(earlier.get(Sort.STORED, format.name()), format.version());
+        Line line = new Line(format.version(), visit(format.type()), "", "", since);
         Section section = new Section(Sort.STORED, format.name(), List.of(line));
         add(owner, section);
         if (value instanceof Envelope && Positional.has(format.name(), format.version())) {
@@ -86,7 +90,8 @@ final class SchemaOfCode {
       List<Line> known = earlier.get(Sort.MESSAGE, name).lines();
       int tag = known.isEmpty() ? type.getName().hashCode() : known.getFirst().number();
       String answer = Request.class.isAssignableFrom(type) ? visit(Handlers.answerType(type)) : "";
-      add(type, new Section(Sort.MESSAGE, name, List.of(new Line(tag, name, answer, ""))));
+      Line line = new Line(tag, name, answer, "", since(earlier.get(Sort.MESSAGE, name), tag));
+      add(type, new Section(Sort.MESSAGE, name, List.of(line)));
     }
   }
 
@@ -163,13 +168,24 @@ final class SchemaOfCode {
             (name, number) -> {
               Line line = known.line(name);
               lines.add(
-                  new Line(number, name, typeByName.get(name), line == null ? "" : line.was()));
+                  new Line(
+                      number,
+                      name,
+                      typeByName.get(name),
+                      line == null ? "" : line.was(),
+                      since(known, number)));
             });
     lines.sort(Comparator.comparingInt(Line::number));
     add(type, new Section(sort, known.name(), lines));
   }
 
+  private int since(Section known, int number) {
+    Line line = known.line(number);
+    return known.isHint(number) ? Section.FIRST_LEVEL : line == null ? level : line.since();
+  }
+
   private void add(Class<?> owner, Section section) {
-    byFile.computeIfAbsent(Sections.fileOf(owner), _ -> new ArrayList<>()).add(section);
+    String file = section.sort() == Sort.STORED ? Sections.FORMATS_FILE : Sections.fileOf(owner);
+    byFile.computeIfAbsent(file, _ -> new ArrayList<>()).add(section);
   }
 }

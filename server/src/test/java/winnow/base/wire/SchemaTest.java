@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,11 @@ import winnow.base.wire.schema.Sections;
 class SchemaTest {
   private static final Path FOLDER = Path.of("src/main/resources/winnow/schema");
   private static final Path RELEASED = Path.of("src/test/released");
+  private static final int LEVEL = ClusterLevel.highest();
+
+  /** Begins the schema of a release. */
+  private static final String LEVEL_LINE = "# Level ";
+
   private static final List<Class<?>> CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("winnow").stream()
@@ -29,20 +35,26 @@ class SchemaTest {
               .toList();
 
   private final SchemaFiles files = SchemaFiles.read(FOLDER);
-  private final SchemaOfCode code = new SchemaOfCode(CLASSES, files.whole());
+  private final SchemaOfCode code = new SchemaOfCode(CLASSES, files.whole(), LEVEL);
 
   SchemaTest() throws IOException {}
 
   @BeforeAll
   static void updateIfAsked() throws IOException {
     if (Boolean.getBoolean("schema.update")) {
-      SchemaFiles.read(FOLDER).updated(CLASSES).write(FOLDER);
+      SchemaFiles.read(FOLDER).updated(CLASSES, LEVEL).write(FOLDER);
+    }
+    String release = System.getProperty("schema.release", "");
+    if (!release.isEmpty()) {
+      Files.writeString(
+          Files.createDirectories(RELEASED).resolve(release + ".schema"),
+          LEVEL_LINE + LEVEL + "\n" + String.join("", SchemaFiles.read(FOLDER).texts().values()));
     }
   }
 
   @Test
   void theFilesDescribeAllThatIsSentOrStored() {
-    var wanted = files.updated(CLASSES).texts().entrySet();
+    var wanted = files.updated(CLASSES, LEVEL).texts().entrySet();
     assertThat(Sets.symmetricDifference(wanted, files.texts().entrySet()))
         .map(Map.Entry::getKey)
         .as("schema files that are out of date: run scripts/schema.sh")
@@ -57,7 +69,9 @@ class SchemaTest {
         .isEmpty();
     for (var release : SchemaFiles.read(RELEASED).texts().entrySet()) {
       Sections schema = SchemaFiles.parse(release.getValue());
-      assertThat(new Incompatibilities(schema, code.whole(), true).within(schema.all()))
+      String first = release.getValue().lines().findFirst().orElseThrow();
+      int level = Integer.parseInt(first.substring(LEVEL_LINE.length()));
+      assertThat(Incompatibilities.since(schema, level, code.whole()))
           .as("since %s", release.getKey())
           .isEmpty();
     }
@@ -70,6 +84,11 @@ class SchemaTest {
                 .within(code.positional()))
         .as("what the bytes of 0.5.0 cannot hold: raise the Envelope's version")
         .isEmpty();
+  }
+
+  @Test
+  void nothingWaitsForALevelThatThisReleaseCannotReach() {
+    assertThat(code.whole().all()).flatMap(Section::lines).allMatch(line -> line.since() <= LEVEL);
   }
 
   /** Nodes that skipped a field of an entry would differ from those that know it. */

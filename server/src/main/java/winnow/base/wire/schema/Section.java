@@ -19,6 +19,9 @@ public record Section(Sort sort, String name, List<Line> lines) {
   /** A reader that does not know a field skips it if its number is this or higher. */
   public static final int FIRST_HINT = 1000;
 
+  /** The level of a line that names none. */
+  public static final int FIRST_LEVEL = 1;
+
   /** What the lines are. */
   public enum Sort {
     /** A record's fields, with their types. */
@@ -36,23 +39,26 @@ public record Section(Sort sort, String name, List<Line> lines) {
   }
 
   /**
-   * {@code NUMBER NAME [TYPE] [was NAME]}.
+   * {@code NUMBER NAME [TYPE] [since LEVEL] [was NAME]}.
    *
    * @param was the name that it had in the last release, if it has been renamed since
+   * @param since the level that a cluster must have reached before this is written
    */
-  public record Line(int number, String name, String type, String was) {
+  public record Line(int number, String name, String type, String was, int since) {
     public boolean isRetired() {
       return name.equals(RETIRED);
     }
 
     private static Line parse(String text) {
       String[] renamed = text.strip().split(" was ", 2);
-      String[] words = renamed[0].split(" ", 3);
+      String[] levelled = renamed[0].split(" since (?=[0-9]+$)", 2);
+      String[] words = levelled[0].split(" ", 3);
       return new Line(
           Integer.parseInt(words[0]),
           words[1],
           words.length > 2 ? words[2] : "",
-          renamed.length > 1 ? renamed[1] : "");
+          renamed.length > 1 ? renamed[1] : "",
+          levelled.length > 1 ? Integer.parseInt(levelled[1]) : FIRST_LEVEL);
     }
   }
 
@@ -71,6 +77,11 @@ public record Section(Sort sort, String name, List<Line> lines) {
       }
     }
     return sections;
+  }
+
+  /** Whether any release may be sent this number, since one that does not know it skips it. */
+  public boolean isHint(int number) {
+    return sort == Sort.RECORD && number >= FIRST_HINT;
   }
 
   public @Nullable Line line(int number) {

@@ -14,7 +14,10 @@ import java.util.stream.Stream;
 
 /** A schema, or a part of one. Each package has a file, {@code winnow/schema/PACKAGE.schema}. */
 public final class Sections {
-  private static final Map<String, Sections> BY_PACKAGE = new ConcurrentHashMap<>();
+  /** The file formats belong to no package. */
+  public static final String FORMATS_FILE = "stored.schema";
+
+  private static final Map<String, Sections> BY_FILE = new ConcurrentHashMap<>();
 
   private final Map<String, Section> byHeading = new LinkedHashMap<>();
 
@@ -27,9 +30,16 @@ public final class Sections {
 
   /** What the schema has on this class. */
   public static Section on(Section.Sort sort, Class<?> type) {
-    return BY_PACKAGE
-        .computeIfAbsent(fileOf(type), file -> load("/winnow/schema/" + file))
-        .get(sort, TypeName.ofClass(type));
+    return in(fileOf(type)).get(sort, TypeName.ofClass(type));
+  }
+
+  /** What it has on the versions of a file format. */
+  public static Section onFormat(String name) {
+    return in(FORMATS_FILE).get(Section.Sort.STORED, name);
+  }
+
+  private static Sections in(String file) {
+    return BY_FILE.computeIfAbsent(file, _ -> load("/winnow/schema/" + file));
   }
 
   public static String fileOf(Class<?> type) {

@@ -14,10 +14,10 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -64,9 +64,10 @@ public final class Door implements AutoCloseable {
   private final MemoryPool outputBuffers;
   private final AtomicLong inputBytes = new AtomicLong();
   private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
-  private final Set<Channel> admitted = new HashSet<>();
+  private final Map<Channel, Pipe> admitted = new HashMap<>();
   private final EventLoopGroup threads;
   private final Channel listener;
+  private volatile boolean draining;
 
   /**
    * Starts listening.
@@ -166,15 +167,34 @@ public final class Door implements AutoCloseable {
     }
   }
 
-  synchronized void admit(Channel channel) {
-    if (admitted.size() >= maxConnections && !admitted.contains(channel)) {
+  /** Refuses new clients from now on, and sends each other away once it is between transactions. */
+  public synchronized void drain() {
+    draining = true;
+    admitted.values().forEach(Pipe::wake);
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  void requireOpen() {
+    if (draining) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE, "the database system is shutting down", "Use another node.");
+    }
+  }
+
+  synchronized void admit(Pipe pipe) {
+    requireOpen();
+    Channel channel = pipe.channel();
+    if (admitted.size() >= maxConnections && !admitted.containsKey(channel)) {
       throw new WinnowException(
           new SqlState("53300"),
           "sorry, too many clients already: this node takes " + maxConnections,
           "Use another node.");
     }
     strangers.remove(channel);
-    admitted.add(channel);
+    admitted.put(channel, pipe);
   }
 
   private synchronized void forget(Channel channel) {
@@ -182,7 +202,8 @@ public final class Door implements AutoCloseable {
     admitted.remove(channel);
   }
 
-  private synchronized int connections() {
+  /** Of clients that have logged in. */
+  public synchronized int connections() {
     return admitted.size();
   }
 

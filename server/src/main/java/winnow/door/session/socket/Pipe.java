@@ -67,6 +67,8 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   private volatile @Nullable WinnowException expulsion;
   private LongSupplier queryBytes = () -> 0;
   private Consumer<WinnowException> dropCursors = _ -> {};
+  private boolean admitted;
+  private boolean resting;
   private int takenBytes;
   private @Nullable ChannelFuture lastWrite;
   private @Nullable Future<?> alarm;
@@ -94,7 +96,34 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   /** Counts the connection as logged in, or refuses it if the node has too many. */
   public void admit() {
-    door.admit(channel);
+    door.admit(this);
+    admitted = true;
+  }
+
+  /** Refuses the client if the node is stopping. */
+  public void requireOpenDoor() {
+    door.requireOpen();
+  }
+
+  /**
+   * Says whether the client has nothing in hand, so that a node that is stopping may end the wait
+   * for it.
+   */
+  public void setResting(boolean rests) {
+    resting = rests;
+  }
+
+  /** Whether the node is stopping, and this client has nothing in hand. */
+  public boolean isDismissed() {
+    return admitted && resting && door.isDraining();
+  }
+
+  /** What such a client is told. Nothing that it has sent since its last answer has been run. */
+  public static WinnowException dismissal() {
+    return new WinnowException(
+        new SqlState("57P01"),
+        "terminating connection because the node is stopping",
+        "Use another node.");
   }
 
   public boolean hasInput() {
@@ -159,7 +188,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     requireNotExpelled();
     Object message = arrived.poll();
     if (message == null) {
-      throw closed();
+      throw ended ? closed() : dismissal();
     }
     if (queuedBytes.get() < room() / 2) {
       resumeReading();
@@ -181,7 +210,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   /** If there is none, it also sees to it that more is read. */
   private boolean hasNews() {
-    if (ended || expulsion != null || !arrived.isEmpty()) {
+    if (ended || expulsion != null || !arrived.isEmpty() || isDismissed()) {
       return true;
     }
     resumeReading();
