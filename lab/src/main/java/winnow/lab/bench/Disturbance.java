@@ -1,5 +1,7 @@
 package winnow.lab.bench;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.postgresql.copy.CopyIn;
@@ -17,6 +19,8 @@ enum Disturbance {
   NONE,
   KILL,
   KILL_LEADER,
+  /** {@code winnow cluster restart}. */
+  RESTART,
   /** Rows fall due ten times as fast. This one is a matter of {@link Pace}. */
   BURST,
   /** Further connections resend the table's first rows, a few with other values. */
@@ -71,6 +75,10 @@ enum Disturbance {
         kill(target);
         return;
       }
+      case RESTART -> {
+        restart(target, figures.bystanders);
+        return;
+      }
       case REPLAY -> replay.oldest(rows);
       case SCATTER, SCATTER_COPY -> replay.scattered(rows, this == SCATTER_COPY);
       case HOT_KEY -> replay.oneKey(rows);
@@ -89,11 +97,27 @@ enum Disturbance {
         this, sent, seconds, sent / seconds);
   }
 
-  private void kill(Target target) throws SQLException {
+  private static void restart(Target target, Bystanders bystanders) {
+    ProcessCluster cluster = own(target);
+    bystanders.begin();
+    try {
+      System.out.print(cluster.winnow("cluster", "restart", "--dir=" + cluster.dir()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    bystanders.end();
+  }
+
+  private static ProcessCluster own(Target target) {
     ProcessCluster cluster = target.own();
     if (cluster == null) {
-      throw new IllegalArgumentException("only nodes that the benchmark started can be killed");
+      throw new IllegalArgumentException("only nodes that the benchmark started can be stopped");
     }
+    return cluster;
+  }
+
+  private void kill(Target target) throws SQLException {
+    ProcessCluster cluster = own(target);
     int leader = SystemTables.leader(target.endpoints());
     int victim = this == KILL_LEADER ? leader : (leader + 1) % cluster.nodes();
     System.out.printf("Killing node %d%s%n", victim, victim == leader ? ", the leader" : "");

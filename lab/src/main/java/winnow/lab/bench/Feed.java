@@ -29,6 +29,7 @@ final class Feed {
     Bytes encoded = NOTHING;
     int rows;
     boolean atomic;
+    volatile boolean again;
     List<Waits> waits = List.of();
     long rowsAfter;
     long winnersAfter;
@@ -162,7 +163,10 @@ final class Feed {
           try {
             return call.on(connection);
           } catch (SQLException failure) {
-            unanswered.forEach(sent -> figures.rowsSentAgain.add(sent.rows));
+            for (Sent sent : unanswered) {
+              sent.again = true;
+              figures.rowsSentAgain.add(sent.rows);
+            }
             figures.warn(
                 "Feeds resend through another node after error " + failure.getSQLState(), failure);
             throw failure;
@@ -193,6 +197,9 @@ final class Feed {
     sent.waits.forEach(w -> sent.recordSinceDue(w.dueToAcknowledged, now));
     if (sent.rows <= Waits.SMALL_ROWS) {
       sent.waits.forEach(w -> w.smallStatements.record(now - sent.sentNanos, 1));
+    }
+    if (!sent.again) {
+      figures.bystanders.record("a statement", now - sent.sentNanos);
     }
     figures.statements.increment();
     if (heard != sent.rows) {

@@ -16,6 +16,7 @@ final class Figures {
   final LongAdder rowsSentAgain = new LongAdder();
   final LongAdder failedReads = new LongAdder();
   final LongAdder checkedAnswers = new LongAdder();
+  final Bystanders bystanders = new Bystanders();
   private final AtomicLong wrong = new AtomicLong();
   private final Set<String> warned = ConcurrentHashMap.newKeySet();
 

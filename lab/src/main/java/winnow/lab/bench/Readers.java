@@ -111,7 +111,16 @@ final class Readers implements AutoCloseable {
   /** Returns false after a fault, when the report must be asked again through another node. */
   private boolean attempt(Asked asked, Client.Call<Long> call) {
     try {
-      long nanos = asked.client().once(connection -> asked.waitedNanos() + call.on(connection));
+      long nanos =
+          asked
+              .client()
+              .once(
+                  connection -> {
+                    long waited = asked.waitedNanos();
+                    long took = call.on(connection);
+                    figures.bystanders.record(asked.report().title(), took);
+                    return waited + took;
+                  });
       count(asked, waits -> waits.answered(nanos));
     } catch (SQLException failure) {
       String state = String.valueOf(failure.getSQLState());

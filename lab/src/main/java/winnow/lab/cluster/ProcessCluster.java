@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,6 +30,7 @@ public final class ProcessCluster implements AutoCloseable {
   private final Thread cleanUp = new Thread(this::killAll);
   private volatile int nodes;
   private List<String> launcher = command();
+  private final Map<Integer, List<String>> launcherByNode = new ConcurrentHashMap<>();
 
   /** Starts nothing yet. The environment is added to that of every node. */
   public ProcessCluster(Path dir, int nodes, int port, Map<String, String> environment) {
@@ -55,10 +57,12 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   /** Founds the cluster, or resumes it, and returns when it serves. */
-  public ProcessCluster up(String memory, List<String> settings) throws IOException {
+  public ProcessCluster up(String memory, List<String> settings, String... options)
+      throws IOException {
     List<String> words = new ArrayList<>(List.of("cluster", "up", "--dir=" + dir));
     words.addAll(List.of("--nodes=" + nodes, "--port=" + port, "--memory=" + memory));
     settings.forEach(setting -> words.add("--set=" + setting));
+    words.addAll(List.of(options));
     winnow(words.toArray(String[]::new));
     return this;
   }
@@ -66,12 +70,36 @@ public final class ProcessCluster implements AutoCloseable {
   /** Starts a node again, or adds the next one. */
   public void start(int node) throws IOException {
     nodes = Math.max(nodes, node + 1);
-    winnow("cluster", "start", "--dir=" + dir, "--node=" + node);
+    winnow(
+        launcherByNode.getOrDefault(node, launcher),
+        "cluster",
+        "start",
+        "--dir=" + dir,
+        "--node=" + node);
+  }
+
+  /** Has a node run another build from its next start on. The words start that build's command. */
+  public void install(int node, List<String> build) {
+    launcherByNode.put(node, build);
+  }
+
+  /**
+   * Restarts a node in an orderly way, or with {@code zones} above 0 its whole zone, all by its
+   * build.
+   */
+  public String restart(int node, int zones) throws IOException {
+    String which = zones == 0 ? "--node=" + node : "--zone=zone-" + node % zones;
+    return winnow(
+        launcherByNode.getOrDefault(node, launcher), "cluster", "restart", "--dir=" + dir, which);
   }
 
   /** Runs a {@code winnow} command and returns its output. Fails unless it exits with 0. */
   public String winnow(String... arguments) throws IOException {
-    return run(Stream.concat(launcher.stream(), Stream.of(arguments)).toList(), environment);
+    return winnow(launcher, arguments);
+  }
+
+  private String winnow(List<String> build, String... arguments) throws IOException {
+    return run(Stream.concat(build.stream(), Stream.of(arguments)).toList(), environment);
   }
 
   /** The words that start a {@code winnow} command, in a list that may be added to. */

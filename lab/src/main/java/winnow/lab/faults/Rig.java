@@ -35,7 +35,7 @@ public final class Rig implements AutoCloseable {
   private final List<Integer> members;
   private int wantedTolerance = MAX_TOLERANCE;
 
-  public Rig(Path dir, int nodes, int port, String memory, List<String> settings)
+  public Rig(Path dir, int nodes, int port, String memory, List<String> settings, String... options)
       throws IOException {
     shim = new Shim(dir.toRealPath());
     network = new Switchboard(port);
@@ -44,7 +44,7 @@ public final class Rig implements AutoCloseable {
     endpoints = Endpoints.onLoopback(port, nodes + SPARE_NODES);
     members = new ArrayList<>(IntStream.range(0, nodes).boxed().toList());
     stops = new Stops(cluster, members);
-    cluster.up(memory, settings);
+    cluster.up(memory, settings, options);
   }
 
   /** Every node that there is or may come to be. */
@@ -288,7 +288,7 @@ public final class Rig implements AutoCloseable {
     }
   }
 
-  private Client operator() {
+  Client operator() {
     return new Client(endpoints, members.getFirst(), 5);
   }
 

@@ -1,5 +1,6 @@
 package winnow.lab.promises;
 
+import com.google.common.collect.Iterators;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -29,6 +31,7 @@ import winnow.lab.faults.Episode.Aim;
 import winnow.lab.faults.Fault;
 import winnow.lab.faults.Nemesis;
 import winnow.lab.faults.Rig;
+import winnow.lab.faults.Upgrade;
 import winnow.lab.promises.Findings.Promise;
 
 /** {@code winnow promises}. */
@@ -116,6 +119,17 @@ public final class Promises implements Callable<Integer> {
 
   @Option(names = "--kafka", description = "Also writes through a new topic on these brokers.")
   @Nullable String brokers;
+
+  @Option(
+      names = "--upgrade",
+      description =
+          "Goes to a later build, back and forward, with a fault after each restart, and finalizes.")
+  boolean upgrade;
+
+  @Option(
+      names = "--zones",
+      description = "Zones to spread the nodes over. --upgrade restarts one at a time.")
+  int zones;
 
   @Option(names = "--seed", description = "Decides the faults and the rows, but not the timing.")
   long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
@@ -232,10 +246,13 @@ public final class Promises implements Callable<Integer> {
   private void underOwnFaults(Path dir, SplittableRandom random) throws IOException, SQLException {
     List<String> all = Tuning.draw(random.split(), rate, settings);
     log("Settings " + String.join(" ", all));
+    String[] options = zones == 0 ? new String[0] : new String[] {"--zones=" + zones};
     try (Rig rig =
-        new Rig(dir, nodes, port == 0 ? ProcessCluster.freePort(nodes) : port, memory, all)) {
+        new Rig(
+            dir, nodes, port == 0 ? ProcessCluster.freePort(nodes) : port, memory, all, options)) {
       try (Clients clients = startClients(rig.endpoints(), nodes, dir, random)) {
         torment(
+            rig,
             new Nemesis(rig, random.split(), holdSeconds * 1000L, clients::servedSince, this::log),
             random);
       }
@@ -243,11 +260,14 @@ public final class Promises implements Callable<Integer> {
     }
   }
 
-  private void torment(Nemesis nemesis, SplittableRandom random) {
-    Queue<Fault> due = new ArrayDeque<>(seconds == 0 ? faults : List.of());
+  private void torment(Rig rig, Nemesis nemesis, SplittableRandom random) {
+    Queue<Fault> due = new ArrayDeque<>(seconds == 0 && !upgrade ? faults : List.of());
     long began = System.nanoTime();
     try {
       Pause.millis(SETTLE_MILLIS);
+      if (upgrade) {
+        upgrade(rig, nemesis, random);
+      }
       while (seconds == 0
           ? !due.isEmpty()
           : System.nanoTime() - history.start < seconds * 1_000_000_000L) {
@@ -258,12 +278,7 @@ public final class Promises implements Callable<Integer> {
         }
         Fault fault = due.remove();
         began = System.nanoTime();
-        if (nemesis.isPossible(fault)) {
-          Aim aim = aims.get(random.nextInt(aims.size()));
-          history.episodes.add(
-              nemesis.strike(
-                  fault, aim, victims.get(random.nextInt(victims.size())) == Victims.MINORITY));
-        }
+        strike(nemesis, fault, random);
         // Some pauses are long enough to hold the cluster to its five seconds.
         Pause.millis(random.nextInt(4) == 0 ? SETTLE_MILLIS : 1000);
       }
@@ -275,6 +290,30 @@ public final class Promises implements Callable<Integer> {
           stopped ? Promise.NO_NODE_STOPS : Promise.THE_CLUSTER_RECOVERS, failure.toString());
       history.episodes.add(Episode.neverHealed(began));
     }
+  }
+
+  private void strike(Nemesis nemesis, Fault fault, SplittableRandom random)
+      throws IOException, SQLException {
+    if (nemesis.isPossible(fault)) {
+      Aim aim = aims.get(random.nextInt(aims.size()));
+      history.episodes.add(
+          nemesis.strike(
+              fault, aim, victims.get(random.nextInt(victims.size())) == Victims.MINORITY));
+    }
+  }
+
+  private void upgrade(Rig rig, Nemesis nemesis, SplittableRandom random)
+      throws IOException, SQLException {
+    List<Fault> shuffled = new ArrayList<>(faults.stream().filter(Upgrade::allows).toList());
+    Collections.shuffle(shuffled, random);
+    Iterator<Fault> due = Iterators.cycle(shuffled);
+    Upgrade.Blow blow =
+        () -> {
+          if (due.hasNext()) {
+            strike(nemesis, due.next(), random);
+          }
+        };
+    new Upgrade(rig, zones, random.split(), blow, history.episodes::add, this::log).run();
   }
 
   private void judge(Endpoints endpoints, boolean own) {
