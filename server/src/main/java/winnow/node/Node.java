@@ -1,5 +1,6 @@
 package winnow.node;
 
+import winnow.door.session.definition.LifetimeRules;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -139,6 +140,7 @@ public final class Node {
         Sessions.start(host, ledger, lag, data.ingest(), TimedQueries.of(host, engine));
     sessions.backends().serve();
     subscribers.start(sessions);
+LifetimeRules.start(sessions);
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
     List<Door> doors =
         List.of(

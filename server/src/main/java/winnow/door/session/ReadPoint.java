@@ -64,7 +64,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
     return new ReadPoint(state, transaction.pin(state.watermark()), false);
   }
 
-  private static ReadPoint at(Sessions node, LedgerState read, long asOf) {
+  static ReadPoint at(Sessions node, LedgerState read, long asOf) {
     if (asOf > read.order().numbered() && asOf > numbered(node)) {
       throw new WinnowException(
           SqlState.INVALID_PARAMETER,
@@ -78,8 +78,12 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
     return new ReadPoint(state, node.stamps().outsideTransactions(state.timeline(), asOf), true);
   }
 
-  /** While no rows come, no stamp does, and the reader has one made. */
   private static long watermarkAt(Sessions node, LedgerState read, long millis) {
+awaitTime(node, read, millis, AsOf.SETTING);
+return  node.stamps().watermarkAt(node.ledger().state().timeline(),  millis);}
+
+/** Has the timeline pass a time. While no rows come, no stamp does, and the caller has one made. */
+static void awaitTime(Sessions node, LedgerState read, long millis, String what) {
     WinnowException.await(RepeatCheck.refuse(node.host(), read, millis));
     if (millis >= read.timeline().clockMillis()) {
       long now = WinnowException.await(AgreedTime.ask(node.host(), read.cluster()));
@@ -93,13 +97,11 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
       if (aheadMillis > AHEAD_MILLIS) {
         throw new WinnowException(
             SqlState.INVALID_PARAMETER,
-            "winnow.as_of is " + Instant.ofEpochMilli(millis) + ", which is in the future",
-            "Use an earlier time, or RESET winnow.as_of.");
+            what + " is " + Instant.ofEpochMilli(millis) + ", which is in the future",
+            "Use an earlier time.");
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Math.max(0, aheadMillis + 1)));
-      node.stamps().settle(Math.max(millis, now));
-    }
-    return node.stamps().watermarkAt(node.ledger().state().timeline(), millis);
+      node.stamps().settle(Math.max(millis, now));}
   }
 
   /** A state whose watermark has this number, and the rows that came with its catalog. */

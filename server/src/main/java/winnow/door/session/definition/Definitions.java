@@ -65,7 +65,8 @@ public final class Definitions {
       case Statement.DropRelations drop -> relations.drop(drop);
       case Statement.AddColumns add -> relations.addColumns(add);
       case Statement.AlterOptions alter -> relations.alterOptions(alter);
-      case Statement.AddIndex add -> relations.addIndex(add);
+      case Statement.Expire expire -> relations.expire(expire);
+case Statement.AddIndex add -> relations.addIndex(add);
       case Statement.Rename rename -> relations.rename(rename);
       case Statement.CreateRole create -> roles.createRole(create);
       case Statement.SetPassword set -> roles.setPassword(set);

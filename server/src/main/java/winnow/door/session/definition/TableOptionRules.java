@@ -1,5 +1,6 @@
 package winnow.door.session.definition;
 
+import java.util.Locale;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,11 +54,18 @@ final class TableOptionRules {
   private static String storedValue(Table table, TableOption option, String value) {
     return switch (option) {
       case VERSION_COLUMN, CANCEL_COLUMN -> position(table, option, value);
-      case RETENTION, EXPIRE_AFTER_BACKUP -> throw Tokens.unsupported(option.sqlName());
+      case RETENTION -> {KeptTime.parse(option, value); yield value;}
+case EXPIRE_AFTER_BACKUP -> onOrOff(option, value);
     };
   }
 
-  private static String position(Table table, TableOption option, String column) {
+  private static String onOrOff(TableOption option, String value) {
+return switch (value.toLowerCase(Locale.ROOT)) {
+case "on", "true", "yes", "1" -> "on";
+case "off", "false", "no", "0" -> "off";
+default -> throw new WinnowException(SqlState.INVALID_PARAMETER, option.sqlName() + " must be on or off");};}
+
+private static String position(Table table, TableOption option, String column) {
     int position = table.indexOf(column);
     if (position < 0) {
       throw new WinnowException(

@@ -1,0 +1,98 @@
+package winnow.door.session.definition;
+
+import winnow.door.session.Notice;
+import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.Catalog;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.query.engine.QueryEngine;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.LifetimeCommand;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.LedgerState;
+import winnow.door.session.ExpiryCutOff;
+import winnow.door.session.syntax.Statement;
+import winnow.base.row.Table;
+import winnow.door.session.Sessions;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import java.util.Map;
+import java.util.List;
+/** Raises a table's floor in a session's transaction. */
+record Expiry(Sessions node, CatalogEdit edit) {
+  /** Runs the statement, and tells the client what it does. */
+  void run(Table table, Statement.Expire statement) {
+    long seq = ExpiryCutOff.of(node, edit.session(), statement);
+    LedgerState state = newest();
+    RowFloor floor = state.catalog().floorOf(table.id());
+    if (seq <= floor.seq()) {
+      note("table \"%s\" has no rows below %d, skipping".formatted(table.name(), seq));
+      return;
+    }
+    LifetimeCommand.Expire expire = command(state, table, seq);
+    expire.apply(state);
+    edit.add(expire);
+    long rows = expire.below().rows() - floor.expired().rows();
+    note(
+        "%d raw rows of table \"%s\" expire, those with _seq below %d%s"
+            .formatted(rows, table.name(), seq, changedViews(state.catalog(), table)));
+  }
+
+  /** For a table's retention. It takes no number if no row would expire. */
+  void unlessEmpty(Table table, long seq, String retention) {
+    LedgerState state = newest();
+    LifetimeCommand.Expire expire = command(state, table, seq);
+    if (expire.below().rows() > state.catalog().floorOf(table.id()).expired().rows()) {
+      edit.add(new LifetimeCommand.RequireRetention(table.id(), retention));
+      edit.add(expire);
+    }
+  }
+
+  private LedgerState newest() {
+    return edit.changes().over(node.ledger().state());
+  }
+
+  private LifetimeCommand.Expire command(LedgerState state, Table table, long seq) {
+    RowFloor floor = state.catalog().floorOf(table.id());
+    String rows =
+        "%s WHERE _seq >= %d AND _seq < %d"
+            .formatted(
+                Identifiers.quote(CatalogCommand.find(state, table.id()).name()), floor.seq(), seq);
+    return new LifetimeCommand.Expire(
+        table.id(),
+        seq,
+        new RowFloor.Expired(
+            floor.expired().rows() + count(state, "raw." + rows),
+            floor.expired().losers() + count(state, "excluded." + rows)));
+  }
+
+  private long count(LedgerState state, String rows) {
+    QueryEngine engine = node.engine();
+    long nowMicros = edit.session().transaction().nowMicros();
+    try (Batches count =
+        engine.execute(
+            engine.prepare(state.catalog(), "SELECT count(*) FROM " + rows, List.of()),
+            new Batch(1, List.of()),
+            new QueryEngine.Context(
+                state, state.watermark(), ZoneOffset.UTC, nowMicros, Map.of()))) {
+      return ((LongColumn) Objects.requireNonNull(count.next()).column(0)).values()[0];
+    }
+  }
+
+  private static String changedViews(Catalog catalog, Table table) {
+    List<String> names =
+        catalog.views().all().stream()
+            .filter(view -> Relations.reached(catalog, view.sources()).contains(table.id()))
+            .map(View::name)
+            .sorted()
+            .toList();
+    return names.isEmpty() ? "" : "; these views change with it: " + String.join(", ", names);
+  }
+
+  private void note(String message) {
+    edit.session().notify(Notice.note(message));
+  }
+}

@@ -1,0 +1,114 @@
+package winnow.door.session.definition;
+
+import winnow.cluster.ledger.catalog.TableLifetime;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Timeline;
+import winnow.cluster.time.AgreedTime;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.Catalog;
+import winnow.base.row.TableOption;
+import winnow.base.row.Table;
+import winnow.door.session.Sessions;
+import winnow.door.session.Session;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+/**
+ * Has the leader apply the tables' retention as time passes, in transactions of its own. The clock
+ * decides only when a change is proposed. The ledger checks it like any statement's.
+ */
+public final class LifetimeRules {
+  private static final Logger LOG = LoggerFactory.getLogger(LifetimeRules.class);
+  private static final long LOOK_MILLIS = 1_000;
+
+  /** No role can have this name, so it may do anything. */
+  private static final Session.Login NODE_ITSELF = new Session.Login("", false);
+
+  private static final Map<String, String> SETTINGS = Map.of("statement_timeout", "60000");
+
+  private final Sessions node;
+  private final AtomicBoolean busy = new AtomicBoolean();
+
+  /** By table id, the floor below which nothing was left to expire. */
+  private final Map<Long, Long> reached = new HashMap<>();
+
+  private Map<Long, Table> seen = Map.of();
+  private List<Table> ruled = List.of();
+
+  private LifetimeRules(Sessions node) {
+    this.node = node;
+  }
+
+  public static void start(Sessions node) {
+    node.host().loop("lifetimes").every(LOOK_MILLIS, new LifetimeRules(node)::look);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The ledger never changes a map in place.
+  private void look() {
+    Catalog catalog = node.ledger().state().catalog();
+    if (!node.ledger().leads() || busy.get() || Restoration.running(catalog) != null) {
+      return;
+    }
+    if (catalog.byId() != seen) {
+      seen = catalog.byId();
+      reached.keySet().retainAll(seen.keySet());
+      ruled = catalog.published().byId().values().stream().filter(LifetimeRules::hasRule).toList();
+    }
+    if (!ruled.isEmpty()) {
+      busy.set(true);
+      Thread.startVirtualThread(this::applyAll);
+    }
+  }
+
+  private static boolean hasRule(Table table) {
+    return table.option(TableOption.RETENTION) != null;
+  }
+
+  private void applyAll() {
+    try {
+      long now = WinnowException.await(AgreedTime.ask(node.host(), node.ledger().state().cluster()));
+      for (Table table : now == Timeline.UNKNOWN_TIME ? List.<Table>of() : ruled) {
+        try {
+          expire(table, now);
+        } catch (WinnowException failure) {
+          LOG.info("The rules of table {} have to wait: {}", table.name(), failure.getMessage());
+        }
+      }
+    } finally {
+      busy.set(false);
+    }
+  }
+
+  private void expire(Table table, long nowMillis) {
+    String retention = table.option(TableOption.RETENTION);
+    if (retention == null) {
+      return;
+    }
+    LedgerState state = node.ledger().state();
+    TableLifetime lifetime = state.catalog().objects().lifetimeOf(table.id());
+    long cutOff = KeptTime.parse(TableOption.RETENTION, retention).before(nowMillis);
+    long seq =
+        Math.min(
+            node.stamps().watermarkReachedBy(state.timeline(), cutOff),
+            lifetime.highestFloor(table));
+    if (seq > Math.max(lifetime.floor().seq(), reached.getOrDefault(table.id(), 0L))) {
+      commit(edit -> new Expiry(node, edit).unlessEmpty(table, seq, retention));
+      reached.put(table.id(), seq);
+    }
+  }
+
+  private void commit(Consumer<CatalogEdit> change) {
+    try (Session session = node.open(NODE_ITSELF, SETTINGS, _ -> {})) {
+      session.run(
+          () -> {
+            change.accept(CatalogEdit.of(session));
+            session.sync();
+          });
+    }
+  }
+}
