@@ -11,7 +11,7 @@ import winnow.cluster.ledger.old.OldCatalog;
 
 /** Changes to a {@link TableLifetime}. */
 public sealed interface LifetimeCommand extends CatalogCommand {
-  long table();
+  
 
   /** Raises the floor to a past watermark. Only a {@link CatalogCommit} gives it its number. */
   record Expire(long table, long seq, RowFloor.Expired below) implements LifetimeCommand {
@@ -93,12 +93,14 @@ public sealed interface LifetimeCommand extends CatalogCommand {
     }
   }
 
-  /** Says that an admin's finished backup has the table up to a watermark. */
-  record NoteBackup(long table, long watermark) implements LifetimeCommand {
+  /** Says that an admin's finished backup has these tables up to a watermark. */
+  record NoteBackup(List<Long> tables, long watermark) implements LifetimeCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       HolderRules.require(watermark <= state.watermark(), "no backup can have got that far");
-      return with(state, table, lifetimeOf(state, table).backedUpTo(watermark));
+      LedgerState next = state;
+for (long table : tables) {if (state.catalog().table(table) != null) {next = with(next, table, lifetimeOf(next, table).backedUpTo(watermark));}}
+return next;
     }
   }
 

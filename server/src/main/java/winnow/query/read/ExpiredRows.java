@@ -21,7 +21,8 @@ public final class ExpiredRows {
    */
   static long floorFor(
       LedgerState state, long watermark, Plan.Scan scan, Pushdown pushdown, long firstSeq) {
-    RowFloor floor = state.catalog().floorOf(scan.table().id());
+    if (scan.mode() == Plan.Mode.KEYS) {return 0;}
+RowFloor floor = state.catalog().floorOf(scan.table().id());
     if (!floor.isWholeAt(watermark)) {
       TimeSpan freed = floor.freedTimes();
       if (firstSeq < floor.freed() && freed != null && ReadPlan.mayPass(freed, scan, pushdown)) {

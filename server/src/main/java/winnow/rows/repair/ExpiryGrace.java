@@ -1,5 +1,6 @@
 package winnow.rows.repair;
 
+import winnow.base.host.Setting;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,7 @@ final class ExpiryGrace {
   ExpiryGrace(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
-    this.graceMillis = 20_000;
+    this.graceMillis = host.settings().getLong(Setting.EXPIRY_GRACE_MILLIS);
   }
 
   void advance(LedgerState state) {

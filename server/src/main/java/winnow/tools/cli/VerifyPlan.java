@@ -26,7 +26,7 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
 
   private static final String KEY_COLUMNS =
       """
-      SELECT t.name, t.watermark, raw_rows, (SELECT count(*) FROM sys.nodes), cluster_id,
+      SELECT t.name, t.watermark, raw_rows + expired_rows, (SELECT count(*) FROM sys.nodes), cluster_id,
         c.name, key_position
       FROM sys.tables t JOIN sys.columns c ON table_name = t.name, sys.coverage
       WHERE key_position > 0 ORDER BY t.name, key_position DESC""";
@@ -47,7 +47,7 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
       }
       statement.execute("SET winnow.as_of = " + watermark);
       try (ResultSet count =
-          statement.executeQuery("SELECT count(*) FROM raw." + Identifiers.quote(name))) {
+          statement.executeQuery("SELECT count(*) FROM keys." + Identifiers.quote(name))) {
         return count.next() && count.getLong(1) == rawRows;
       }
     }

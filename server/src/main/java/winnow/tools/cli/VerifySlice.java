@@ -1,5 +1,6 @@
 package winnow.tools.cli;
 
+import java.sql.PreparedStatement;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -29,7 +30,7 @@ record VerifySlice(String table, List<String> key, int from, int to) {
   /**
    * What was found.
    *
-   * @param served how many rows an ordinary read counts
+   * @param served how many rows an ordinary read counts, and how many winners have expired
    */
   record Finding(long rows, long keys, long wrongKeys, long served, List<String> examples) {
     static final Finding NONE = new Finding(0, 0, 0, 0, List.of());
@@ -50,24 +51,31 @@ record VerifySlice(String table, List<String> key, int from, int to) {
     try (Statement statement = open.createStatement()) {
       statement.execute("SET winnow.as_of = " + watermark);
       statement.execute("SET winnow.cache = off");
-      return audit(
-          statement, "raw." + Identifiers.quote(table), "public." + Identifiers.quote(table));
-    }
-  }
+      String name = Identifiers.quote(table);
+return audit(statement, "keys." + name, "public." + name, floor(open));}}
 
-  /** Compares a relation that has the key, {@code _seq} and {@code _excluded} with its winners. */
-  Finding audit(Statement statement, String raw, String winners) throws SQLException {
+/** Today's, since rows may have expired after the audit's watermark. */
+private long floor(Connection open) throws SQLException {
+try (Statement catchUp = open.createStatement(); PreparedStatement ask = open.prepareStatement("SELECT floor FROM sys.tables WHERE name = ?")) {
+catchUp.execute("SELECT watermark()");
+ask.setString(1, table);
+ResultSet row = ask.executeQuery();
+return row.next() ? row.getLong(1) : 0;}}
+
+  /** Compares a relation that has the key, {@code _seq} and {@code _excluded} with its winners. Those below the floor have expired. */
+  Finding audit(Statement statement, String raw, String winners, long floor) throws SQLException {
     String keys = key.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
     String source = " FROM " + raw + filter() + " GROUP BY " + keys + ") AS per_key";
-    long[] found =
+    String unexpired = floor == 0 ? "" : (filter().isEmpty() ? " WHERE" : " AND") + " _seq >= " + floor;
+long served = numbers(statement, "SELECT count(*) FROM " + winners + filter() + unexpired)[0];
+long[] found =
         numbers(
             statement,
             "SELECT sum(sent), count(*), count(*) FILTER (WHERE "
                 + WRONG
-                + ") FROM (SELECT "
-                + OF_KEY
+                + "), count(*) FILTER (WHERE lowest < %s) FROM (SELECT ".formatted(2 * floor) + OF_KEY
                 + source);
-    long served = numbers(statement, "SELECT count(*) FROM " + winners + filter())[0];
+    
     List<String> examples = new ArrayList<>();
     if (found[2] > 0) {
       String named = "SELECT concat_ws(', ', " + keys + ") AS named, " + OF_KEY + source;
@@ -84,7 +92,7 @@ record VerifySlice(String table, List<String> key, int from, int to) {
         }
       }
     }
-    return new Finding(found[0], found[1], found[2], served, examples);
+    return new Finding(found[0], found[1], found[2], served + found[3], examples);
   }
 
   private String filter() {

@@ -1,5 +1,6 @@
 package winnow.tools.files;
 
+import winnow.cluster.ledger.Catalog;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -37,13 +38,15 @@ final class BackupPlan {
       throws SQLException, IOException {
     BackupCut cut = ledger.cut();
     List<Span> holes = new ArrayList<>();
+Catalog catalog = cut.catalog();
     for (Table table : cut.tables()) {
-      long from = 0;
+      long floor = catalog.floorOf(table.id()).seq();
+long from = 0;
       for (Part part : have.partsOf(table, cut.watermark())) {
-        holes.add(new Span(table, from, part.from(), 0, 0));
+        holes.addAll(splitAt(floor, table, from, part.from()));
         from = part.to();
       }
-      holes.add(new Span(table, from, cut.watermark(), 0, 0));
+      holes.addAll(splitAt(floor, table, from, cut.watermark()));
     }
     holes.removeIf(hole -> hole.from == hole.to);
     Map<Span, List<Span>> counted = new ConcurrentHashMap<>();
@@ -57,7 +60,12 @@ final class BackupPlan {
     return parts;
   }
 
-  private static void requireAllRows(BackupManifest have, List<Span> planned, CountedCut ledger) {
+  /** A part has whole rows, or only the keys of expired ones. */
+private static List<Span> splitAt(long floor, Table table, long from, long to) {
+long middle = Math.max(from, Math.min(floor, to));
+return List.of(new Span(table, from, middle, 0, 0), new Span(table, middle, to, 0, 0));}
+
+private static void requireAllRows(BackupManifest have, List<Span> planned, CountedCut ledger) {
     Map<Long, Long> rows = new HashMap<>();
     have.parts().forEach(part -> rows.merge(part.table(), part.rows(), Long::sum));
     planned.forEach(span -> rows.merge(span.table.id(), span.rows, Long::sum));

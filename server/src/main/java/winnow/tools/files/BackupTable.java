@@ -1,5 +1,6 @@
 package winnow.tools.files;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +18,10 @@ import winnow.door.session.backup.BackupCut;
  *
  * @param hasNumbers false if a release before 0.4.0 saved it. Its files then hold the rows in order
  *     but without their numbers, in COPY's text form with times in UTC, compressed by Zstandard.
+ * @param expired the files of rows that had expired when they were saved, which hold only keys
  */
 record BackupTable(
-    Table table, boolean dropped, long watermark, boolean hasNumbers, List<Stored> files) {
+    Table table, boolean dropped, long watermark, boolean hasNumbers, List<Stored> files, List<Stored> expired) {
   private static final String OLD_FILE = "manifest";
   private static final OldFormat<Version1> OLD_FORMAT =
       new OldFormat<>("backup", 1, Version1.class);
@@ -51,7 +53,7 @@ record BackupTable(
       for (Saved1 saved : old.tables) {
         if (all.stream().noneMatch(newer -> newer.table.id() == saved.table.id())) {
           boolean dropped = saved.dropped || cut != null;
-          all.add(new BackupTable(saved.table, dropped, old.watermark, false, saved.files));
+          all.add(new BackupTable(saved.table, dropped, old.watermark, false, saved.files, List.of()));
         }
       }
     }
@@ -60,11 +62,11 @@ record BackupTable(
   }
 
   private static BackupTable of(BackupManifest manifest, Table table, boolean dropped, long at) {
-    List<Stored> files =
-        manifest.partsOf(table, at).stream()
-            .map(p -> new Stored(p.file(), p.columns(), p.rows(), p.winners(), p.sha256()))
-            .toList();
-    return new BackupTable(table, dropped, at, true, files);
+    List<Stored> files = new ArrayList<>();
+List<Stored> expired = new ArrayList<>();
+for (BackupManifest.Part p : manifest.partsOf(table, at)) {
+(p.keysOnly() ? expired : files).add(new Stored(p.file(), p.columns(), p.rows(), p.winners(), p.sha256()));}
+return new BackupTable(table, dropped, at, true, files, expired);
   }
 
   long rows() {
@@ -75,19 +77,24 @@ record BackupTable(
     return files.stream().mapToLong(Stored::winners).sum();
   }
 
-  /** What tells it from other tables of its name. */
+  long expiredRows() {return expired.stream().mapToLong(Stored::rows).sum();}
+
+long expiredKeys() {return expired.stream().mapToLong(Stored::winners).sum();}
+
+/** What tells it from other tables of its name. */
   String label() {
     return table.name() + "@" + table.id();
   }
 
   String describe() {
-    return "%s: %,d winners%s".formatted(label(), winners(), dropped ? ", dropped since" : "");
+    String keys = expired.isEmpty() ? "" : ", and only the keys of %,d more".formatted(expiredKeys());
+return "%s: %,d winners%s%s".formatted(label(), winners(), keys, dropped ? ", dropped since" : "");
   }
 
   /** Reads every file, and fails unless each is as it was written. */
   void check(Path folder) {
     String content = "a part of table " + table.name();
-    files.parallelStream()
+    Stream.concat(files.stream(), expired.stream()).parallel()
         .forEach(
             stored -> BackupManifest.check(folder.resolve(stored.file), stored.sha256, content));
   }

@@ -1,5 +1,8 @@
 package winnow.tools.files;
 
+import winnow.base.row.TableOption;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.Catalog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -36,6 +39,7 @@ final class RestoreOfCluster {
   private final Client control;
   private final Path folder;
   private final BackupCut cut;
+private final Catalog catalog;
   private final String backup;
   private final List<BackupManifest.Times> times;
   private final Progress progress;
@@ -58,6 +62,7 @@ final class RestoreOfCluster {
     this.control = crew.control();
     this.folder = folder;
     this.cut = cut;
+this.catalog = cut.catalog();
     this.backup = cut.name();
     this.times = manifest.times();
     this.progress = progress;
@@ -89,8 +94,8 @@ final class RestoreOfCluster {
     advance();
     confirm(tables);
     awaitKeyIndex();
-    long rows = tables.stream().mapToLong(BackupTable::rows).sum();
-    long winners = tables.stream().mapToLong(BackupTable::winners).sum();
+    long rows = tables.stream().mapToLong(saved -> saved.rows() + saved.expiredRows()).sum();
+    long winners = tables.stream().mapToLong(saved -> saved.winners() + saved.expiredKeys()).sum();
     long resumed = control.number(BackupCalls.of("restore_finish", backup, rows, rows - winners));
     progress.clear();
     report(tables, resumed);
@@ -160,7 +165,7 @@ final class RestoreOfCluster {
               row -> found.put(row.getString(1), List.of(row.getLong(2), row.getLong(3))));
         });
     for (BackupTable saved : tables) {
-      List<Long> expected = List.of(saved.rows(), saved.winners());
+      List<Long> expected = List.of(shownRows(saved), shownWinners(saved));
       String name = saved.table().name();
       if (!expected.equals(found.get(name))) {
         throw Problems.of(
@@ -171,7 +176,13 @@ final class RestoreOfCluster {
     }
   }
 
-  /** A feed that began sooner would wait for the index, with its rows unreadable. */
+  private long shownRows(BackupTable saved) {return saved.rows() + saved.expiredRows() - catalog.floorOf(saved.table().id()).expired().rows();}
+
+private long shownWinners(BackupTable saved) {
+RowFloor.Expired below = catalog.floorOf(saved.table().id()).expired();
+return saved.winners() + saved.expiredKeys() - (below.rows() - below.losers());}
+
+/** A feed that began sooner would wait for the index, with its rows unreadable. */
   private void awaitKeyIndex() throws SQLException, IOException {
     String ask = BackupCalls.of("restore_behind");
     long most = 0;
@@ -184,7 +195,10 @@ final class RestoreOfCluster {
 
   private void report(List<BackupTable> tables, long resumed) {
     for (BackupTable saved : tables) {
-      out.printf("%s: %,d winners, as in the backup%n", saved.table().name(), saved.winners());
+      out.printf("%s: %,d winners, as in the backup%n", saved.table().name(), shownWinners(saved));
+if (saved.rows() > shownRows(saved)) {
+out.printf("  The backup also has %,d of its expired rows, which --table with --as restores.%n", saved.rows() - shownRows(saved));}
+if (saved.table().option(TableOption.RETENTION) != null) {out.println("  Its retention is off, until you set it again.");}
     }
     out.printf(
         "Every _seq and watermark up to %s is as it was. New rows are numbered from %s.%n",

@@ -63,10 +63,23 @@ final class WorkingTable {
   /** Sends what the table lacks of a file, which comes after so many rows. */
   void append(Connection open, Path folder, Stored file, long rowsBefore)
       throws SQLException, IOException {
-    long present = rows == UNKNOWN ? takeOver(open) : rows;
+send(open, saved.hasNumbers() ? "restore_append" : "restore_text", folder, file, rowsBefore, file.rows());}
+
+/** The same for the winners of a file that has only keys. Its losers' winners may come later. */
+void appendKeys(Connection open, Path folder, Stored file, long rowsBefore) throws SQLException, IOException {
+send(open, "restore_keys", folder, file, rowsBefore, file.winners());}
+
+/** Follows the last file of keys. If whole rows have come already, an earlier try has done it. */
+void expireKeys(Connection open) throws SQLException {
+rows = UNKNOWN;
+if (takeOver(open) == saved.expiredKeys()) {
+Client.execute(open, "ALTER TABLE " + name + " EXPIRE BEFORE " + number(open, "SELECT watermark()"));}}
+
+private void send(Connection open, String procedure, Path folder, Stored file, long rowsBefore, long fileRows) throws SQLException, IOException {
+long present = rows == UNKNOWN ? takeOver(open) : rows;
     rows = UNKNOWN;
-    if (present < rowsBefore + file.rows()) {
-      String procedure = saved.hasNumbers() ? "restore_append" : "restore_text";
+    if (present < rowsBefore + fileRows) {
+      
       InputStream data = Files.newInputStream(folder.resolve(file.file()));
       present +=
           BackupCalls.send(
@@ -83,7 +96,7 @@ final class WorkingTable {
       return;
     }
     List<Long> found = List.of(takeOver(open), count(open, name));
-    List<Long> expected = List.of(saved.rows(), saved.winners());
+    List<Long> expected = List.of(saved.expiredKeys() + saved.rows(), saved.winners());
     if (!found.equals(expected)) {
       throw Problems.of(
           "table %s has %s rows and winners, but the backup has %s"
@@ -108,7 +121,7 @@ final class WorkingTable {
       }
       try {
         rename(open, earlier.getFirst(), name);
-        return count(open, "raw." + name);
+        return count(open, "keys." + name);
       } catch (SQLException failure) {
         // The last try's own renaming may have come late.
         if (!NAME_IS_GONE.contains(String.valueOf(failure.getSQLState()))

@@ -35,7 +35,7 @@ public record BackupCut(
     List<CatalogItem> items) {
   public static final Envelope<BackupCut> FORMAT = new Envelope<>("backup cut", 2, BackupCut.class);
 
-  Catalog catalog() {
+  public Catalog catalog() {
     return OldCatalog.converted(
         new Catalog(
                 0, TreePMap.from(Maps.uniqueIndex(tables, Table::name)), TreePMap.from(properties))

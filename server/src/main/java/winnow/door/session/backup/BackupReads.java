@@ -1,5 +1,6 @@
 package winnow.door.session.backup;
 
+import java.util.stream.IntStream;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -100,16 +101,17 @@ final class BackupReads {
   Batches counts(long id, String label, long from, long to, long bucketSeqs) {
     String select = "_seq / " + bucketSeqs + ", count(*), count(*) FILTER (WHERE NOT _excluded)";
     LedgerState state = awaitWatermark(to);
-    return raw(state, table(state, id, label), select, from, to, "GROUP BY 1 ORDER BY 1");
+    return read(state, "keys", table(state, id, label), select, from, to, "GROUP BY 1 ORDER BY 1");
   }
 
-  Result part(long id, long columns, long from, long to, long rows) {
+  /** With {@code keysOnly}, all other columns are NULL, and the rows may have expired. */
+Result part(long id, long columns, long from, long to, long rows, boolean keysOnly) {
     LedgerState state = awaitWatermark(to);
     Table table = table(state, id, "a table");
     List<Field> fields = Procedures.firstFields(table, columns);
     String names =
-        fields.stream().map(f -> Identifiers.quote(f.name())).collect(Collectors.joining(","));
-    Batches raw = raw(state, table, names + ", _seq, _excluded", from, to, "ORDER BY _seq");
+        IntStream.range(0, fields.size()).mapToObj(at -> keysOnly && !table.key().contains(at) ? "NULL::" + fields.get(at).type() : Identifiers.quote(fields.get(at).name())).collect(Collectors.joining(","));
+    Batches raw = read(state, keysOnly ? "keys" : "raw", table, names + ", _seq, _excluded", from, to, "ORDER BY _seq");
     List<Field> chunk = List.of(new Field("chunk", Type.BYTEA, true));
     return new Result.CopyOut(
         new CopyWriter(PartChunk.BINARY, chunk, ZoneOffset.UTC),
@@ -117,24 +119,21 @@ final class BackupReads {
         new PartPacker(raw, fields, rows));
   }
 
-  /** One state gives the table's name, the plan and the rows. */
-  private Batches raw(
-      LedgerState state, Table table, String select, long from, long to, String rest) {
+  /** One state gives the table's name, the plan and the rows. It reads at the range's end, where no floor holds that has risen since the cut. */
+private Batches read(LedgerState state, String schema, Table table, String select, long from, long to, String rest) {
     String name = table.name();
     Access access = session.access();
     access.require(state.catalog(), Privilege.SELECT, name);
     Restoration.requireNone(state.catalog());
     String sql =
-        "SELECT %s FROM raw.%s WHERE _seq >= %s AND _seq < %s %s"
-            .formatted(select, Identifiers.quote(name), from, to, rest);
+        "SELECT %s FROM %s.%s WHERE _seq >= %s AND _seq < %s %s"
+            .formatted(select, schema, Identifiers.quote(name), from, to, rest);
     return node.engine()
         .execute(
             node.engine().prepare(state.catalog(), sql, List.of()),
             new Batch(1, List.of()),
             new QueryEngine.Context(
-                state,
-                state.watermark(),
-                ZoneOffset.UTC,
+                state, to, ZoneOffset.UTC,
                 session.transaction().nowMicros(),
                 session.transaction().statementMicros(),
                 session.variables().all(),

@@ -1,5 +1,6 @@
 package winnow.door.session.backup;
 
+import winnow.base.row.TableOption;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -64,7 +65,7 @@ public final class CatalogRefill {
                   .map(
                       t ->
                           new CatalogCommand.CreateTable(
-                              t.name(), t.fields(), t.key(), t.options()))
+                              t.name(), t.fields(), t.key(), withoutRetention(t)))
                   .map(create -> propose(ledger, new RestorationCommand.Within(backup, create)))
                   .toArray(CompletableFuture[]::new)));
     }
@@ -82,7 +83,10 @@ public final class CatalogRefill {
         some -> new RestorationCommand.AddItems(backup, some));
   }
 
-  private static <T> void inEntries(
+  /** The restored rows are old, and would otherwise expire as soon as they are back. */
+private static Map<String, String> withoutRetention(Table table) {return table.withOptions(Map.of(), List.of(TableOption.RETENTION.sqlName())).options();}
+
+private static <T> void inEntries(
       Ledger ledger,
       Collection<T> all,
       ToIntFunction<T> size,

@@ -1,5 +1,7 @@
 package winnow.door.session.backup;
 
+import winnow.query.exec.Streams;
+import java.util.stream.IntStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Objects;
@@ -54,7 +56,15 @@ public final class PartRows implements Batches {
     }
   }
 
-  /** The numbers of the last batch's rows. */
+  /** Takes it over, and leaves out its losers. */
+Batches winners() {
+return Streams.closing(() -> {
+for (Batch batch = next(); batch != null; batch = next()) {
+int[] kept = IntStream.range(0, batch.rows()).filter(row -> !isExcluded(row)).toArray();
+if (kept.length > 0) {return batch.gather(kept, kept.length);}}
+return null;}, this::close);}
+
+/** The numbers of the last batch's rows. */
   long[] seqs() {
     return chunk().seqs().seqs(first, end);
   }
