@@ -72,7 +72,8 @@ assertThat(rows(db, "SELECT _differs, count(*) FROM excluded.t GROUP BY 1 ORDER 
 assertThat(rows(db, "SELECT id FROM excluded.t WHERE _differs")).containsExactly("2000");
 assertThat(number(db, "SELECT count(*) FROM excluded.t WHERE _differs")).isEqualTo(1);
 assertThat(rows(db, "SELECT _winner_seq, _differs FROM excluded.t WHERE id = 7")).containsExactly("6|");
-assertThat(rows(db, "SELECT * FROM keys.t WHERE id = 7 AND NOT _excluded")).containsExactly("7|6|f");
+execute(db, "CREATE VIEW all_keys AS SELECT * FROM keys.t");
+assertThat(rows(db, "SELECT * FROM all_keys WHERE id = 7 AND NOT _excluded")).containsExactly("7|6|f");
 assertThat(rows(db, "SELECT raw_rows, winners, floor, expired_rows FROM sys.tables")).containsExactly("1602|1500|" + cut + "|1500");
 assertThat(rows(db, "SELECT statement FROM sys.changes")).contains("ALTER TABLE t EXPIRE BEFORE " + cut);}
 
@@ -176,12 +177,12 @@ refused("42501", clerk, "ALTER TABLE t EXPIRE BEFORE " + cut);
 refused("42501", clerk, "CALL sys.backup_finish('1', '1', '1')");}
 execute(db, "ALTER TABLE t SET (expire_after_backup = on, retention = '1 second')");
 refused("55000", db, "ALTER TABLE t EXPIRE BEFORE " + cut);
-refused("0A000", db, "CREATE VIEW all_keys AS SELECT * FROM keys.t");
+
 Pause.millis(3500);
 assertThat(rows(db, TOTALS)).containsExactly("3000|4500|1");}
 
 private void awaitStubs(int count) throws SQLException {
-await("SELECT sum(value) >= %d FROM sys.metrics WHERE name LIKE 'winnow_expiry_stubs%%'".formatted(count));}
+await("SELECT sum(value) >= %d FROM sys.meters WHERE name = 'winnow.expiry.stubs'".formatted(count));}
 
 private void await(String condition) throws SQLException {
 for (int tries = 0; !rows(db, condition).equals(List.of("t")); tries++) {

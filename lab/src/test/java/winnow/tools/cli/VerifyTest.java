@@ -100,7 +100,7 @@ class VerifyTest {
         (VALUES ('a', 1, false), ('a', 2, false), ('b', 3, true), ('c', 9, true), ('c', 10, false),
           ('d', 11, false), ('d', 12, true)) AS v (k, _seq, _excluded)""";
     try (Statement statement = db.createStatement()) {
-      Finding found = new VerifySlice("v", List.of("k"), 0, 1000).audit(statement, raw, raw);
+      Finding found = new VerifySlice("v", List.of("k"), 0, 1000).audit(statement, raw, raw, 0);
       assertThat(found.wrongKeys()).isEqualTo(3);
       assertThat(found.examples().getLast()).contains("key (c): row 9");
     }

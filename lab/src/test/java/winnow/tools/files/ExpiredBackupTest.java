@@ -39,7 +39,7 @@ insert(db, "t", 51, 200, 2);
 execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
 insert(db, "t", 151, 300, 3);
 execute(db, "ALTER TABLE t SET (retention = '1 day')");
-while (number(db, "SELECT coalesce(sum(value), 0) FROM sys.metrics WHERE name LIKE 'winnow_expiry_stubs%'") < 2) {Pause.millis(100);}
+while (number(db, "SELECT coalesce(sum(value), 0) FROM sys.meters WHERE name = 'winnow.expiry.stubs'") < 2) {Pause.millis(100);}
 assertThat(run(old, "backup", backup)).contains("150 rows of t expired before");
 assertThat(run(old, "verify")).contains("400 rows, 300 winners", "all verdicts agree");
 shown = rows(db, "SELECT * FROM raw.t ORDER BY _seq");}

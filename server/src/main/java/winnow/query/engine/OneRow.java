@@ -1,5 +1,6 @@
 package winnow.query.engine;
 
+import winnow.query.read.ExpiredRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -42,7 +43,8 @@ final class OneRow implements Batches {
     if (keys == null || keys.size() != 1) {
       return scan;
     }
-    Plan row = query.input(scan.types(), new OneRow(query, scan, keys));
+    ExpiredRows.requireStartKept(query.state(), query.watermark(), scan);
+Plan row = query.input(scan.types(), new OneRow(query, scan, keys));
     // Each column of the key has a condition, so as many conditions leave room for no other.
     boolean onlyKey =
         pushdown.hasOnlyConditions() && pushdown.conditions().size() == scan.table().key().size();

@@ -1,5 +1,6 @@
 package winnow.query.engine;
 
+import winnow.query.read.ExpiredRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -120,7 +121,8 @@ final class RemoteRows implements Batches {
     if (keys.size() == 0) {
       return Batches.of(List.of());
     }
-    KeyLookup.Winners winners = query.winners(table, keys);
+    ExpiredRows.requireStartKept(query.state(), query.watermark(), scan);
+KeyLookup.Winners winners = query.winners(table, keys);
     return read(query.plan(table, winners));
   }
 

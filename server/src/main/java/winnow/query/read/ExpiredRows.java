@@ -30,28 +30,20 @@ RowFloor floor = state.catalog().floorOf(scan.table().id());
       }
       return floor.freed();
     }
-    long seq = floor.at(watermark);
-    if (pushdown.firstSeq() > 0 && pushdown.firstSeq() < seq && namesFirstSeq(scan)) {
-      throw new WinnowException(
-          RowFloor.EXPIRED,
-          "this read starts at _seq %d, but the rows of \"%s\" below %d have expired"
-              .formatted(pushdown.firstSeq(), scan.table().name(), seq),
-          "A job that follows the table may have missed rows. It can go on from %d."
-              .formatted(seq));
-    }
-    return seq;
-  }
+requireStartKept(state, watermark, scan);
+return floor.at(watermark);}
 
-  /** A join narrows a scan to the other side's values too, but that is no position of a reader. */
-  private static boolean namesFirstSeq(Plan.Scan scan) {
-    List<Expr> own =
-        scan.filter().conjuncts().stream()
-            .filter(term -> !(term instanceof Expr.Call call && KeyFilter.isTest(call)))
-            .toList();
-    return Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), scan.columns(), Expr.and(own)))
-            .firstSeq()
-        > 0;
-  }
+/** Refuses a scan that starts between 0 and the floor, as a follower's that has fallen behind. */
+public static void requireStartKept(LedgerState state, long watermark, Plan.Scan scan) {
+RowFloor floor = state.catalog().floorOf(scan.table().id());
+long seq = floor.isWholeAt(watermark) ? floor.at(watermark) : 0;
+if (seq == 0) {return;}
+// An equality asks for one row, as a join on _winner_seq does.
+List<Expr> bounds = scan.filter().conjuncts().stream().filter(term -> !(term instanceof Expr.Call call && call.function().equals("="))).toList();
+long start = Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), scan.columns(), Expr.and(bounds))).firstSeq();
+if (start > 0 && start < seq) {
+throw new WinnowException(RowFloor.EXPIRED, "this read starts at _seq %d, but the rows of \"%s\" below %d have expired".formatted(start, scan.table().name(), seq),
+"A job that follows the table may have missed rows. It can go on from %d.".formatted(seq));}}
 
   /** The key index keeps expired winners. To a read at this watermark they are absent. */
   public static KeyLookup.Winners hide(
