@@ -167,9 +167,19 @@ final class Clients {
         });
   }
 
-  /** Checks run as events of their own, since a future would swallow their failure. */
   private <T> CompletableFuture<T> observe(
       String what, SimNode node, CompletableFuture<T> answer, Consumer<T> check) {
+    return observe(world, outcomes, what, node, answer, check);
+  }
+
+  /** Checks run as events of their own, since a future would swallow their failure. */
+  static <T> CompletableFuture<T> observe(
+      World world,
+      Map<String, Integer> outcomes,
+      String what,
+      SimNode node,
+      CompletableFuture<T> answer,
+      Consumer<T> check) {
     SimHost process = node.host();
     answer.whenComplete(
         (value, failure) -> {

@@ -22,6 +22,14 @@ enum Invariant {
   WATERMARK_NEVER_FALLS,
   /** A look-up finds the winner that a scan finds. */
   LOOKUP_AGREES,
+  /** A floor only rises, to a past watermark, and holds from a number that its own entry gave. */
+  FLOOR_TAKES_A_NUMBER,
+  /** An answered read has exactly the rows from the floor that held at its watermark. */
+  READS_START_AT_THEIR_FLOOR,
+  /** No segment becomes a stub before the ledger has freed all its rows. */
+  FILES_OUTLAST_THEIR_ROWS,
+  /** Each acknowledged row leaves its key, number and verdict when it expires. */
+  KEYS_OUTLAST_THEIR_ROWS,
   /** No committed verdict is ever outvoted. */
   NO_ALARM,
   /** Clients see only errors that say what to do. */

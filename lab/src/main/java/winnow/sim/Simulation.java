@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Settings;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Extent;
@@ -20,6 +21,9 @@ final class Simulation {
   /** From this seed on, nearly all segments leave the ledger's state. */
   static final long FIRST_ARCHIVING_SEED = 1_000_000;
 
+  /** From this seed on, one more table expires, and at last every copy of the index is lost. */
+  static final long FIRST_EXPIRING_SEED = 2_000_000;
+
   private static final long STORM_MILLIS = 6_000;
   private static final long LAST_FAULT_ENDS_MILLIS = 6_000;
   private static final long RECOVERY_MILLIS = 120_000;
@@ -29,6 +33,7 @@ final class Simulation {
   private final SplittableRandom random;
   private final World world;
   private final List<Clients> tables;
+  private final @Nullable ExpiringClients expiring;
   private boolean storming = true;
 
   Simulation(long seed) {
@@ -49,6 +54,7 @@ final class Simulation {
         List.of(
             new Clients(world, services, Type.TEXT, outcomes),
             new Clients(world, services, Type.INT8, outcomes));
+    expiring = seed >= FIRST_EXPIRING_SEED ? new ExpiringClients(world, services, outcomes) : null;
   }
 
   /** Throws AssertionError if an invariant breaks. Otherwise counts what happened. */
@@ -57,12 +63,19 @@ final class Simulation {
     repeat(oneOf(20, 60), node -> anyTable().write(node));
     repeat(200, node -> anyTable().read(node));
     repeat(oneOf(300, 1_000, 2_000), _ -> nemesis.strike());
+    if (expiring != null) {
+      repeat(60, expiring::write);
+      repeat(200, expiring::read);
+    }
     world.runFor(STORM_MILLIS);
     storming = false;
     world.runFor(LAST_FAULT_ENDS_MILLIS);
     nemesis.relent();
     recover();
     tables.forEach(Clients::review);
+    if (expiring != null) {
+      resendAfterLosingTheIndex(expiring);
+    }
     outcomes.put("events", (int) world.events());
     return outcomes;
   }
@@ -79,6 +92,24 @@ final class Simulation {
       succeed("a read of winners", table.scan(node, Plan.Mode.WINNERS, true));
       succeed("a look-up", table.lookUp(node, true));
     }
+  }
+
+  private void resendAfterLosingTheIndex(ExpiringClients clients) {
+    for (SimNode node : world.nodes()) {
+      node.kill();
+      node.disk().names().stream()
+          .filter(name -> name.startsWith("keys/"))
+          .forEach(node.disk()::lose);
+    }
+    world.nodes().forEach(SimNode::start);
+    world.runFor(LAST_FAULT_ENDS_MILLIS);
+    awaitRecovery();
+    SimNode node = world.nodes().getFirst();
+    succeed("a resend of all keys", clients.resendAll(node));
+    awaitRecovery();
+    succeed("a read above the floor", clients.scan(node, Plan.Mode.WINNERS, 0));
+    succeed("a read of all keys", clients.scan(node, Plan.Mode.KEYS, 0));
+    clients.review();
   }
 
   private void awaitRecovery() {
@@ -105,7 +136,7 @@ final class Simulation {
         .filter(Extent::closed)
         .map(extent -> "never frozen: " + extent)
         .findFirst()
-        .orElse("");
+        .orElseGet(() -> expiring == null ? "" : expiring.unfreed());
   }
 
   private void succeed(String what, CompletableFuture<?> request) {
@@ -146,6 +177,10 @@ final class Simulation {
     values.forEach((name, value) -> texts.put(name, value.toString()));
     if (seed >= FIRST_ARCHIVING_SEED) {
       texts.put("store.volumeSegments", "2");
+    }
+    if (seed >= FIRST_EXPIRING_SEED) {
+      texts.put("expiry.graceMillis", String.valueOf(oneOf(0, 1_500)));
+      texts.put("store.volumeSegments", String.valueOf(oneOf(2, 1_024)));
     }
     return new Settings(texts);
   }

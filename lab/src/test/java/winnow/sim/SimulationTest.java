@@ -33,6 +33,15 @@ class SimulationTest {
   }
 
   @Test
+  void everyInvariantHoldsWhileRowsExpire() {
+    int threads = Runtime.getRuntime().availableProcessors();
+    assertThat(
+            Simulate.run(
+                Simulation.FIRST_EXPIRING_SEED, 24, 0, threads, new ConcurrentSkipListMap<>()))
+        .isEmpty();
+  }
+
+  @Test
   void everyInvariantHoldsWhileSegmentsAreArchived() {
     int threads = Runtime.getRuntime().availableProcessors();
     assertThat(

@@ -1,6 +1,5 @@
 package winnow.node;
 
-import winnow.door.session.definition.LifetimeRules;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -32,6 +31,7 @@ import winnow.door.http.HttpServer;
 import winnow.door.kafka.Subscribers;
 import winnow.door.pgwire.PgServer;
 import winnow.door.session.Sessions;
+import winnow.door.session.definition.LifetimeRules;
 import winnow.door.session.role.Roles;
 import winnow.door.session.socket.Door;
 import winnow.node.rehearsal.Rehearsal;
@@ -140,7 +140,7 @@ public final class Node {
         Sessions.start(host, ledger, lag, data.ingest(), TimedQueries.of(host, engine));
     sessions.backends().serve();
     subscribers.start(sessions);
-LifetimeRules.start(sessions);
+    LifetimeRules.start(sessions);
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
     List<Door> doors =
         List.of(

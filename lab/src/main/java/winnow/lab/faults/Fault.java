@@ -52,7 +52,9 @@ public enum Fault {
   /** F falls and rises, and nodes join and drain, during cuts, kills and restores within F. */
   VOTER_CHANGE,
   /** The victims are slow in one way of {@link Slowness}, and the next time in another. */
-  SLOW_NODE;
+  SLOW_NODE,
+  /** All stop, and every copy of the key index is deleted. */
+  LOSE_INDEX;
 
   /** Whether rows must be readable within five seconds during it too. */
   public boolean excusesNoDelay() {
@@ -72,7 +74,7 @@ public enum Fault {
   /** Whether no node at all may be there to take a connection. */
   public boolean mayStopAll() {
     return switch (this) {
-      case KILL_ALL, POWER_LOSS_ALL, CHAOS, FORK, REFOUND -> true;
+      case KILL_ALL, POWER_LOSS_ALL, LOSE_INDEX, CHAOS, FORK, REFOUND -> true;
       default -> false;
     };
   }

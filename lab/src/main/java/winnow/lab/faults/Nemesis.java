@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
+import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.Pause;
 import winnow.lab.faults.Episode.Aim;
 import winnow.lab.faults.Shim.Switch;
@@ -78,7 +79,7 @@ public final class Nemesis {
       case GROW -> rig.spare() >= 0;
       case SHRINK -> rig.members().size() > SMALLEST_CLUSTER;
       case VOTER_CHANGE -> rig.tolerance() > 1;
-      case KILL_ALL, POWER_LOSS_ALL, CLOCK_JUMP -> true;
+      case KILL_ALL, POWER_LOSS_ALL, CLOCK_JUMP, LOSE_INDEX -> true;
       default -> rig.tolerance() > 0;
     };
   }
@@ -176,6 +177,7 @@ public final class Nemesis {
         switch (fault) {
           case KILL_ALL,
               POWER_LOSS_ALL,
+              LOSE_INDEX,
               STALE_VOTE,
               RESET,
               FULL_ELECTION,
@@ -212,6 +214,12 @@ public final class Nemesis {
   private void apply(Fault fault, List<Integer> victims) throws IOException, SQLException {
     switch (fault) {
       case KILL, KILL_ALL, NO_MAJORITY -> rig.kill(victims);
+      case LOSE_INDEX -> {
+        rig.kill(victims);
+        for (int node : victims) {
+          Folders.delete(rig.cluster.folder(node).resolve("keys"));
+        }
+      }
       case PAUSE -> victims.forEach(rig.cluster::pause);
       case POWER_LOSS, POWER_LOSS_ALL -> losePower(victims);
       case ISOLATE, SPLIT, DEAF, MUTE, PARTIAL ->

@@ -1,191 +1,240 @@
 package winnow.lab.sql;
 
-import java.time.Instant;
-import java.sql.DriverManager;
-import java.sql.Statement;
-import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.sql.Refusal.refused;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
-import java.util.List;
-import java.io.IOException;
-import java.sql.SQLException;
-import java.sql.Connection;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static winnow.lab.cluster.Sql.rows;
-import static winnow.lab.cluster.Sql.number;
-import static winnow.lab.cluster.Sql.execute;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ExpiryTest {
-private static final String EXPIRED = "72000";
-private static final String TOTALS = "SELECT count(*), sum(amount), min(id) FROM t";
+  private static final String EXPIRED = "72000";
+  private static final String TOTALS = "SELECT count(*), sum(amount), min(id) FROM t";
 
-@TempDir Path folder;
-private EmbeddedNode node;
-private Connection db;
+  @TempDir Path folder;
+  private EmbeddedNode node;
+  private Connection db;
 
-/** The watermark after ids 1 to 1,500. Then come 1,401 to 3,000, with another amount. */
-private long cut;
+  /** The watermark after ids 1 to 1,500. Then come 1,401 to 3,000, with another amount. */
+  private long cut;
 
-private void start(String... settings) throws IOException, SQLException {
-node = EmbeddedNode.start(folder, settings);
-db = node.connect(0);}
+  private void start(String... settings) throws IOException, SQLException {
+    node = EmbeddedNode.start(folder, settings);
+    db = node.connect(0);
+  }
 
-private void fill(String... settings) throws IOException, SQLException {
-start(settings);
-execute(db, "CREATE TABLE t (note text NOT NULL, id bigint PRIMARY KEY, amount bigint)");
-insert(1, 1500, 1);
-cut = number(db, "SELECT watermark()");
-insert(1401, 3000, 2);}
+  private void fill(String... settings) throws IOException, SQLException {
+    start(settings);
+    execute(db, "CREATE TABLE t (note text NOT NULL, id bigint PRIMARY KEY, amount bigint)");
+    insert(1, 1500, 1);
+    cut = number(db, "SELECT watermark()");
+    insert(1401, 3000, 2);
+  }
 
-private void insert(int first, int last, int amount) throws SQLException {
-for (int from = first; from <= last; from += 100) {
-execute(db, "INSERT INTO t SELECT md5(g::text), g, %d FROM generate_series(%d, %d) g".formatted(amount, from, Math.min(last, from + 99)));}}
+  private void insert(int first, int last, int amount) throws SQLException {
+    for (int from = first; from <= last; from += 100) {
+      execute(
+          db,
+          "INSERT INTO t SELECT md5(g::text), g, %d FROM generate_series(%d, %d) g"
+              .formatted(amount, from, Math.min(last, from + 99)));
+    }
+  }
 
-@AfterEach
-void stop() throws SQLException {db.close(); node.close();}
+  @AfterEach
+  void stop() throws SQLException {
+    db.close();
+    node.close();
+  }
 
-@Test
-void everyKindOfReadLosesTheExpiredRowsAndTheirResendsStillLose() throws Exception {
-fill("extent.rows=400");
-String top = "SELECT id / 1000, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1";
-assertThat(rows(db, TOTALS)).containsExactly("3000|4500|1");
-assertThat(rows(db, top)).containsExactly("1|1000");
-assertThat(number(db, "SELECT count(*) FROM excluded.t WHERE _differs")).isEqualTo(100);
-execute(db, "CREATE VIEW sums AS SELECT sum(amount) FROM t");
+  @Test
+  void everyKindOfReadLosesTheExpiredRowsAndTheirResendsStillLose() throws Exception {
+    fill("extent.rows=400");
+    String top = "SELECT id / 1000, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 1";
+    assertThat(rows(db, TOTALS)).containsExactly("3000|4500|1");
+    assertThat(rows(db, top)).containsExactly("1|1000");
+    assertThat(number(db, "SELECT count(*) FROM excluded.t WHERE _differs")).isEqualTo(100);
+    execute(db, "CREATE VIEW sums AS SELECT sum(amount) FROM t");
 
-try (Statement expire = db.createStatement()) {
-expire.execute("ALTER TABLE t EXPIRE BEFORE " + cut);
-assertThat(expire.getWarnings().getMessage()).contains("1500 raw rows", "sums");}
-execute(db, "INSERT INTO t VALUES ('late', 7, 9), ('late', 2000, 9)");
+    try (Statement expire = db.createStatement()) {
+      expire.execute("ALTER TABLE t EXPIRE BEFORE " + cut);
+      assertThat(expire.getWarnings().getMessage()).contains("1500 raw rows", "sums");
+    }
+    execute(db, "INSERT INTO t VALUES ('late', 7, 9), ('late', 2000, 9)");
 
-assertThat(rows(db, TOTALS)).containsExactly("1500|3000|1501");
-assertThat(rows(db, top)).containsExactly("2|1000");
-assertThat(rows(db, "SELECT id FROM t WHERE id = 7")).isEmpty();
-assertThat(rows(db, "SELECT id FROM t WHERE id IN (7, 1500, 1501)")).containsExactly("1501");
-assertThat(number(db, "SELECT count(*) FROM raw.t r JOIN t USING (id)")).isEqualTo(1501);
-assertThat(rows(db, "SELECT w.id FROM excluded.t e JOIN t w ON w._seq = e._winner_seq")).containsExactly("2000");
-assertThat(rows(db, "SELECT _differs, count(*) FROM excluded.t GROUP BY 1 ORDER BY 1")).containsExactly("t|1", "|101");
-assertThat(rows(db, "SELECT id FROM excluded.t WHERE _differs")).containsExactly("2000");
-assertThat(number(db, "SELECT count(*) FROM excluded.t WHERE _differs")).isEqualTo(1);
-assertThat(rows(db, "SELECT _winner_seq, _differs FROM excluded.t WHERE id = 7")).containsExactly("6|");
-execute(db, "CREATE VIEW all_keys AS SELECT * FROM keys.t");
-assertThat(rows(db, "SELECT * FROM all_keys WHERE id = 7 AND NOT _excluded")).containsExactly("7|6|f");
-assertThat(rows(db, "SELECT raw_rows, winners, floor, expired_rows FROM sys.tables")).containsExactly("1602|1500|" + cut + "|1500");
-assertThat(rows(db, "SELECT statement FROM sys.changes")).contains("ALTER TABLE t EXPIRE BEFORE " + cut);}
+    assertThat(rows(db, TOTALS)).containsExactly("1500|3000|1501");
+    assertThat(rows(db, top)).containsExactly("2|1000");
+    assertThat(rows(db, "SELECT id FROM t WHERE id = 7")).isEmpty();
+    assertThat(rows(db, "SELECT id FROM t WHERE id IN (7, 1500, 1501)")).containsExactly("1501");
+    assertThat(number(db, "SELECT count(*) FROM raw.t r JOIN t USING (id)")).isEqualTo(1501);
+    assertThat(rows(db, "SELECT w.id FROM excluded.t e JOIN t w ON w._seq = e._winner_seq"))
+        .containsExactly("2000");
+    assertThat(rows(db, "SELECT _differs, count(*) FROM excluded.t GROUP BY 1 ORDER BY 1"))
+        .containsExactly("t|1", "|101");
+    assertThat(rows(db, "SELECT id FROM excluded.t WHERE _differs")).containsExactly("2000");
+    assertThat(number(db, "SELECT count(*) FROM excluded.t WHERE _differs")).isEqualTo(1);
+    assertThat(rows(db, "SELECT _winner_seq, _differs FROM excluded.t WHERE id = 7"))
+        .containsExactly("6|");
+    execute(db, "CREATE VIEW all_keys AS SELECT * FROM keys.t");
+    assertThat(rows(db, "SELECT * FROM all_keys WHERE id = 7 AND NOT _excluded"))
+        .containsExactly("7|6|f");
+    assertThat(rows(db, "SELECT raw_rows, winners, floor, expired_rows FROM sys.tables"))
+        .containsExactly("1602|1500|" + cut + "|1500");
+    assertThat(rows(db, "SELECT statement FROM sys.changes"))
+        .contains("ALTER TABLE t EXPIRE BEFORE " + cut);
+  }
 
-@Test
-void keysStillLoseAfterTheIndexIsRebuiltFromStubs() throws Exception {
-String[] settings = {"extent.rows=400", "expiry.graceMillis=0", "store.volumeSegments=2"};
-fill(settings);
-execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
-awaitStubs(8);
-assertThat(Folders.bytes(folder.resolve("segments"))).isPositive().isLessThan(3100 * 4);
-stop();
-assertThat(folder.resolve("keys")).isNotEmptyDirectory();
-Folders.delete(folder.resolve("keys"));
+  @Test
+  void keysStillLoseAfterTheIndexIsRebuiltFromStubs() throws Exception {
+    String[] settings = {"extent.rows=400", "expiry.graceMillis=0", "store.volumeSegments=2"};
+    fill(settings);
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    awaitStubs(8);
+    assertThat(Folders.bytes(folder.resolve("segments"))).isPositive().isLessThan(3100 * 4);
+    stop();
+    assertThat(folder.resolve("keys")).isNotEmptyDirectory();
+    Folders.delete(folder.resolve("keys"));
 
-start(settings);
-insert(1, 3001, 5);
-assertThat(rows(db, TOTALS)).containsExactly("1|5|3001");
-assertThat(rows(db, "SELECT count(*), count(DISTINCT id) FROM keys.t")).containsExactly("6101|3001");}
+    start(settings);
+    insert(1, 3001, 5);
+    assertThat(rows(db, TOTALS)).containsExactly("1|5|3001");
+    assertThat(rows(db, "SELECT count(*), count(DISTINCT id) FROM keys.t"))
+        .containsExactly("6101|3001");
+  }
 
-@Test
-void earlierReadsAreWholeUntilTheRowsAreFreedAndThenRefused() throws Exception {
-fill("extent.rows=400", "expiry.graceMillis=3000");
-try (Connection block = node.connect(0); Connection past = node.connect(0)) {
-execute(block, "BEGIN");
-execute(past, "SET winnow.as_of = " + number(block, "SELECT watermark()"));
-List<String> whole = rows(past, TOTALS);
-long newer = number(past, "SELECT count(*) FROM t WHERE _seq >= " + cut);
-execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
-assertThat(rows(block, TOTALS + " WHERE amount > 0")).isEqualTo(whole);
-assertThat(rows(past, "SELECT amount FROM t WHERE id = 7")).containsExactly("1");
-execute(block, "DECLARE unread CURSOR FOR SELECT * FROM t");
+  @Test
+  void earlierReadsAreWholeUntilTheRowsAreFreedAndThenRefused() throws Exception {
+    fill("extent.rows=400", "expiry.graceMillis=3000");
+    try (Connection block = node.connect(0);
+        Connection past = node.connect(0)) {
+      execute(block, "BEGIN");
+      execute(past, "SET winnow.as_of = " + number(block, "SELECT watermark()"));
+      List<String> whole = rows(past, TOTALS);
+      long newer = number(past, "SELECT count(*) FROM t WHERE _seq >= " + cut);
+      execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+      assertThat(rows(block, TOTALS + " WHERE amount > 0")).isEqualTo(whole);
+      assertThat(rows(past, "SELECT amount FROM t WHERE id = 7")).containsExactly("1");
+      execute(block, "DECLARE unread CURSOR FOR SELECT * FROM t");
 
-awaitStubs(3);
-refused(EXPIRED, past, TOTALS);
-refused(EXPIRED, past, "SELECT amount FROM t WHERE id = 7");
-refused(EXPIRED, block, "FETCH ALL FROM unread");
-assertThat(number(past, "SELECT count(*) FROM t WHERE _seq >= " + cut)).isEqualTo(newer);}}
+      awaitStubs(3);
+      refused(EXPIRED, past, TOTALS);
+      refused(EXPIRED, past, "SELECT amount FROM t WHERE id = 7");
+      refused(EXPIRED, block, "FETCH ALL FROM unread");
+      assertThat(number(past, "SELECT count(*) FROM t WHERE _seq >= " + cut)).isEqualTo(newer);
+    }
+  }
 
-@Test
-void thePastOfDaysThatNoExpiredWinnerHasStaysReadable() throws Exception {
-start("extent.rows=100", "expiry.graceMillis=0");
-execute(db, "CREATE TABLE t (id bigint PRIMARY KEY, day date)");
-execute(db, "INSERT INTO t SELECT g, '2026-01-01' FROM generate_series(1, 100) g");
-cut = number(db, "SELECT watermark()");
-execute(db, "INSERT INTO t SELECT g, '2026-01-02' FROM generate_series(91, 200) g");
-long before = number(db, "SELECT watermark()");
-execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
-awaitStubs(1);
-execute(db, "SET winnow.as_of = " + before);
-assertThat(number(db, "SELECT count(*) FROM t WHERE day = '2026-01-02'")).isEqualTo(100);
-assertThat(rows(db, "SELECT id FROM t WHERE id = 150")).containsExactly("150");
-refused(EXPIRED, db, "SELECT count(*) FROM t WHERE day >= '2026-01-01'");}
+  @Test
+  void thePastOfDaysThatNoExpiredWinnerHasStaysReadable() throws Exception {
+    start("extent.rows=100", "expiry.graceMillis=0");
+    execute(db, "CREATE TABLE t (id bigint PRIMARY KEY, day date)");
+    execute(db, "INSERT INTO t SELECT g, '2026-01-01' FROM generate_series(1, 100) g");
+    cut = number(db, "SELECT watermark()");
+    execute(db, "INSERT INTO t SELECT g, '2026-01-02' FROM generate_series(91, 200) g");
+    long before = number(db, "SELECT watermark()");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    awaitStubs(1);
+    execute(db, "SET winnow.as_of = " + before);
+    assertThat(number(db, "SELECT count(*) FROM t WHERE day = '2026-01-02'")).isEqualTo(100);
+    assertThat(rows(db, "SELECT id FROM t WHERE id = 150")).containsExactly("150");
+    refused(EXPIRED, db, "SELECT count(*) FROM t WHERE day >= '2026-01-01'");
+  }
 
-@Test
-void aFollowerBelowTheFloorIsRefused() throws Exception {
-fill();
-execute(db, "CREATE TABLE jobs (at bigint PRIMARY KEY); INSERT INTO jobs VALUES (100)");
-execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
-for (String position : List.of(">= 100", "> 100", ">= 100.0", ">= '100'", ">= 100::numeric", "BETWEEN 100 AND 200", ">= (SELECT max(at) FROM jobs)", ">= (SELECT at FROM jobs)")) {
-refused(EXPIRED, db, "SELECT * FROM t WHERE _seq " + position);
-refused(EXPIRED, db, "SELECT count(*) FROM raw.t WHERE _seq " + position);
-refused(EXPIRED, db, "SELECT * FROM t WHERE id IN (150, 2000) AND _seq " + position);
-refused(EXPIRED, db, "SELECT * FROM t WHERE id = 150 AND _seq " + position);}
-refused(EXPIRED, db, "SELECT t.* FROM t, jobs WHERE t._seq >= at");
-assertThat(number(db, "SELECT count(*) FROM t WHERE _seq >= 0")).isEqualTo(1500);
-assertThat(number(db, "SELECT count(*) FROM t WHERE _seq >= " + cut)).isEqualTo(1500);}
+  @Test
+  void aFollowerBelowTheFloorIsRefused() throws Exception {
+    fill();
+    execute(db, "CREATE TABLE jobs (at bigint PRIMARY KEY); INSERT INTO jobs VALUES (100)");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    for (String position :
+        List.of(
+            ">= 100",
+            "> 100",
+            ">= 100.0",
+            ">= '100'",
+            ">= 100::numeric",
+            "BETWEEN 100 AND 200",
+            ">= (SELECT max(at) FROM jobs)",
+            ">= (SELECT at FROM jobs)")) {
+      refused(EXPIRED, db, "SELECT * FROM t WHERE _seq " + position);
+      refused(EXPIRED, db, "SELECT count(*) FROM raw.t WHERE _seq " + position);
+      refused(EXPIRED, db, "SELECT * FROM t WHERE id IN (150, 2000) AND _seq " + position);
+      refused(EXPIRED, db, "SELECT * FROM t WHERE id = 150 AND _seq " + position);
+    }
+    refused(EXPIRED, db, "SELECT t.* FROM t, jobs WHERE t._seq >= at");
+    assertThat(number(db, "SELECT count(*) FROM t WHERE _seq >= 0")).isEqualTo(1500);
+    assertThat(number(db, "SELECT count(*) FROM t WHERE _seq >= " + cut)).isEqualTo(1500);
+  }
 
-@Test
-void aTimeExpiresWhatHadArrivedByThen() throws Exception {
-fill();
-execute(db, "ALTER TABLE t EXPIRE BEFORE '2001-01-01'");
-assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(3000);
-Pause.millis(600);
-Instant between = Instant.now();
-Pause.millis(600);
-insert(3000, 3002, 3);
-execute(db, "ALTER TABLE t EXPIRE BEFORE '" + between + "'::timestamptz");
-assertThat(rows(db, TOTALS)).containsExactly("2|6|3001");}
+  @Test
+  void aTimeExpiresWhatHadArrivedByThen() throws Exception {
+    fill();
+    execute(db, "ALTER TABLE t EXPIRE BEFORE '2001-01-01'");
+    assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(3000);
+    Pause.millis(600);
+    Instant between = Instant.now();
+    Pause.millis(600);
+    insert(3000, 3002, 3);
+    execute(db, "ALTER TABLE t EXPIRE BEFORE '" + between + "'::timestamptz");
+    assertThat(rows(db, TOTALS)).containsExactly("2|6|3001");
+  }
 
-@Test
-void retentionExpiresRowsAsTimePassesUntilItIsReset() throws Exception {
-fill();
-execute(db, "ALTER TABLE t SET (retention = '1 second')");
-await("SELECT count(*) = 0 FROM raw.t");
-execute(db, "ALTER TABLE t RESET (retention)");
-insert(2901, 3001, 4);
-Pause.millis(3500);
-assertThat(rows(db, TOTALS)).containsExactly("1|4|3001");}
+  @Test
+  void retentionExpiresRowsAsTimePassesUntilItIsReset() throws Exception {
+    fill();
+    execute(db, "ALTER TABLE t SET (retention = '1 second')");
+    await("SELECT count(*) = 0 FROM raw.t");
+    execute(db, "ALTER TABLE t RESET (retention)");
+    insert(2901, 3001, 4);
+    Pause.millis(3500);
+    assertThat(rows(db, TOTALS)).containsExactly("1|4|3001");
+  }
 
-@Test
-void whatIsRefusedOrRolledBackExpiresNothing() throws Exception {
-fill();
-for (String cutOff : List.of("999999", "'2999-01-01'", "'1500'", "'soon'", "'infinity'", "1.5", "''")) {
-refused("22023", db, "ALTER TABLE t EXPIRE BEFORE " + cutOff);}
-for (String time : List.of("90", "'0 days'", "'-1 day'", "'1 mon -40 days'", "'9999 years'")) {
-refused("22023", db, "ALTER TABLE t SET (retention = " + time + ")");}
-execute(db, "BEGIN; ALTER TABLE t EXPIRE BEFORE " + cut + "; ROLLBACK");
-execute(db, "CREATE ROLE clerk IN ROLE feed");
-try (Connection clerk = DriverManager.getConnection(db.getMetaData().getURL(), "clerk", "")) {
-refused("42501", clerk, "ALTER TABLE t EXPIRE BEFORE " + cut);
-refused("42501", clerk, "CALL sys.backup_finish('1', '1', '1')");}
-execute(db, "ALTER TABLE t SET (expire_after_backup = on, retention = '1 second')");
-refused("55000", db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+  @Test
+  void whatIsRefusedOrRolledBackExpiresNothing() throws Exception {
+    fill();
+    for (String cutOff :
+        List.of("999999", "'2999-01-01'", "'1500'", "'soon'", "'infinity'", "1.5", "''")) {
+      refused("22023", db, "ALTER TABLE t EXPIRE BEFORE " + cutOff);
+    }
+    for (String time : List.of("90", "'0 days'", "'-1 day'", "'1 mon -40 days'", "'9999 years'")) {
+      refused("22023", db, "ALTER TABLE t SET (retention = " + time + ")");
+    }
+    execute(db, "BEGIN; ALTER TABLE t EXPIRE BEFORE " + cut + "; ROLLBACK");
+    execute(db, "CREATE ROLE clerk IN ROLE feed");
+    try (Connection clerk = DriverManager.getConnection(db.getMetaData().getURL(), "clerk", "")) {
+      refused("42501", clerk, "ALTER TABLE t EXPIRE BEFORE " + cut);
+      refused("42501", clerk, "CALL sys.backup_finish('1', '1', '1')");
+    }
+    execute(db, "ALTER TABLE t SET (expire_after_backup = on, retention = '1 second')");
+    refused("55000", db, "ALTER TABLE t EXPIRE BEFORE " + cut);
 
-Pause.millis(3500);
-assertThat(rows(db, TOTALS)).containsExactly("3000|4500|1");}
+    Pause.millis(3500);
+    assertThat(rows(db, TOTALS)).containsExactly("3000|4500|1");
+  }
 
-private void awaitStubs(int count) throws SQLException {
-await("SELECT sum(value) >= %d FROM sys.meters WHERE name = 'winnow.expiry.stubs'".formatted(count));}
+  private void awaitStubs(int count) throws SQLException {
+    await(
+        "SELECT sum(value) >= %d FROM sys.meters WHERE name = 'winnow.expiry.stubs'"
+            .formatted(count));
+  }
 
-private void await(String condition) throws SQLException {
-for (int tries = 0; !rows(db, condition).equals(List.of("t")); tries++) {
-assertThat(tries).as(condition).isLessThan(300);
-Pause.millis(100);}}
+  private void await(String condition) throws SQLException {
+    for (int tries = 0; !rows(db, condition).equals(List.of("t")); tries++) {
+      assertThat(tries).as(condition).isLessThan(300);
+      Pause.millis(100);
+    }
+  }
 }

@@ -1,87 +1,124 @@
 package winnow.tools.files;
 
-import org.junit.jupiter.api.Timeout;
-import winnow.tools.cli.Main;
-import java.util.stream.Stream;
-import java.io.StringWriter;
-import java.io.PrintWriter;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import winnow.lab.cluster.Folders;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
-import java.util.List;
-import java.io.IOException;
-import java.sql.SQLException;
-import java.sql.Connection;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static winnow.lab.cluster.Sql.rows;
-import static winnow.lab.cluster.Sql.number;
-import static winnow.lab.cluster.Sql.execute;
-import static org.assertj.core.api.Assertions.assertThat;
+import winnow.tools.cli.Main;
+
 /** Backups, restores and audits of a table whose rows expire. */
 @Timeout(120)
 class ExpiredBackupTest {
-private static final String ROWS = "SELECT count(*), min(id), sum(copy) FROM ";
+  private static final String ROWS = "SELECT count(*), min(id), sum(copy) FROM ";
 
-@TempDir Path dir;
+  @TempDir Path dir;
 
-@Test
-void bothRestoresKeepEveryKeyAndTheBackupsOwnRowsComeBack() throws Exception {
-Path backup = dir.resolve("backup");
-List<String> shown;
-try (EmbeddedNode old = EmbeddedNode.start(dir.resolve("old"), "extent.rows=100", "expiry.graceMillis=0"); Connection db = old.connect(0)) {
-execute(db, "CREATE TABLE t (copy int NOT NULL, id bigint PRIMARY KEY, wide numeric(38,2), c char(3), at timestamptz)");
-insert(db, "t", 1, 100, 1);
-run(old, "backup", backup);
-insert(db, "t", 51, 200, 2);
-execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
-insert(db, "t", 151, 300, 3);
-execute(db, "ALTER TABLE t SET (retention = '1 day')");
-while (number(db, "SELECT coalesce(sum(value), 0) FROM sys.meters WHERE name = 'winnow.expiry.stubs'") < 2) {Pause.millis(100);}
-assertThat(run(old, "backup", backup)).contains("150 rows of t expired before");
-assertThat(run(old, "verify")).contains("400 rows, 300 winners", "all verdicts agree");
-shown = rows(db, "SELECT * FROM raw.t ORDER BY _seq");}
+  @Test
+  void bothRestoresKeepEveryKeyAndTheBackupsOwnRowsComeBack() throws Exception {
+    Path backup = dir.resolve("backup");
+    List<String> shown;
+    try (EmbeddedNode old =
+            EmbeddedNode.start(dir.resolve("old"), "extent.rows=100", "expiry.graceMillis=0");
+        Connection db = old.connect(0)) {
+      execute(
+          db,
+          "CREATE TABLE t (copy int NOT NULL, id bigint PRIMARY KEY, wide numeric(38,2), c char(3), at timestamptz)");
+      insert(db, "t", 1, 100, 1);
+      run(old, "backup", backup);
+      insert(db, "t", 51, 200, 2);
+      execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+      insert(db, "t", 151, 300, 3);
+      execute(db, "ALTER TABLE t SET (retention = '1 day')");
+      while (number(
+              db,
+              "SELECT coalesce(sum(value), 0) FROM sys.meters WHERE name = 'winnow.expiry.stubs'")
+          < 2) {
+        Pause.millis(100);
+      }
+      assertThat(run(old, "backup", backup)).contains("150 rows of t expired before");
+      assertThat(run(old, "verify")).contains("400 rows, 300 winners", "all verdicts agree");
+      shown = rows(db, "SELECT * FROM raw.t ORDER BY _seq");
+    }
 
-try (EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh")); Connection db = fresh.connect(0)) {
-assertThat(run(fresh, "restore", backup)).contains("t: 100 winners", "also has 100 of its expired rows", "retention is off");
-assertThat(rows(db, "SELECT * FROM raw.t ORDER BY _seq")).hasSize(150).isEqualTo(shown);
-run(fresh, "restore", backup, "--table", "t", "--as", "saved");
-assertThat(rows(db, ROWS + "saved")).containsExactly("200|1|400");
-assertThat(rows(db, "SELECT reloptions FROM pg_class WHERE relname IN ('t', 'saved')")).containsOnly("");
+    try (EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh"));
+        Connection db = fresh.connect(0)) {
+      assertThat(run(fresh, "restore", backup))
+          .contains("t: 100 winners", "also has 100 of its expired rows", "retention is off");
+      assertThat(rows(db, "SELECT * FROM raw.t ORDER BY _seq")).hasSize(150).isEqualTo(shown);
+      run(fresh, "restore", backup, "--table", "t", "--as", "saved");
+      assertThat(rows(db, ROWS + "saved")).containsExactly("200|1|400");
+      assertThat(rows(db, "SELECT reloptions FROM pg_class WHERE relname IN ('t', 'saved')"))
+          .containsOnly("");
 
-insert(db, "t", 1, 301, 10);
-insert(db, "saved", 1, 301, 10);
-assertThat(rows(db, ROWS + "t")).containsExactly("101|201|310");
-assertThat(rows(db, ROWS + "saved")).containsExactly("201|1|410");
-assertThat(run(fresh, "verify")).doesNotContain("WRONG");}}
+      insert(db, "t", 1, 301, 10);
+      insert(db, "saved", 1, 301, 10);
+      assertThat(rows(db, ROWS + "t")).containsExactly("101|201|310");
+      assertThat(rows(db, ROWS + "saved")).containsExactly("201|1|410");
+      assertThat(run(fresh, "verify")).doesNotContain("WRONG");
+    }
+  }
 
-@Test
-void onlyAnAdminsBackupLetsHeldBackRowsExpire() throws Exception {
-try (EmbeddedNode node = EmbeddedNode.start(dir.resolve("node")); Connection db = node.connect(0)) {
-execute(db, "CREATE TABLE t (copy int, id bigint PRIMARY KEY) WITH (expire_after_backup = on, retention = '1 second')");
-execute(db, "CREATE ROLE auditor IN ROLE reader");
-insert(db, "t", 1, 100, 1);
-String expire = "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()");
-runAs("auditor", node, "backup", dir.resolve("auditors"));
-assertThatThrownBy(() -> execute(db, expire)).hasMessageContaining("expire_after_backup");
+  @Test
+  void onlyAnAdminsBackupLetsHeldBackRowsExpire() throws Exception {
+    try (EmbeddedNode node = EmbeddedNode.start(dir.resolve("node"));
+        Connection db = node.connect(0)) {
+      execute(
+          db,
+          "CREATE TABLE t (copy int, id bigint PRIMARY KEY) WITH (expire_after_backup = on, retention = '1 second')");
+      execute(db, "CREATE ROLE auditor IN ROLE reader");
+      insert(db, "t", 1, 100, 1);
+      String expire = "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()");
+      runAs("auditor", node, "backup", dir.resolve("auditors"));
+      assertThatThrownBy(() -> execute(db, expire)).hasMessageContaining("expire_after_backup");
 
-run(node, "backup", dir.resolve("admins"));
-insert(db, "t", 1, 150, 2);
-while (number(db, "SELECT count(*) FROM t") == 150) {Pause.millis(100);}
-Pause.millis(3500);
-assertThat(rows(db, ROWS + "t")).containsExactly("50|101|100");}}
+      run(node, "backup", dir.resolve("admins"));
+      insert(db, "t", 1, 150, 2);
+      while (number(db, "SELECT count(*) FROM t") == 150) {
+        Pause.millis(100);
+      }
+      Pause.millis(3500);
+      assertThat(rows(db, ROWS + "t")).containsExactly("50|101|100");
+    }
+  }
 
-private static void insert(Connection db, String table, int first, int last, int copy) throws SQLException {
-execute(db, "INSERT INTO %s (copy, id) SELECT %d, g FROM generate_series(%d, %d) g".formatted(table, copy, first, last));}
+  private static void insert(Connection db, String table, int first, int last, int copy)
+      throws SQLException {
+    execute(
+        db,
+        "INSERT INTO %s (copy, id) SELECT %d, g FROM generate_series(%d, %d) g"
+            .formatted(table, copy, first, last));
+  }
 
-private static String run(EmbeddedNode node, Object... words) {return runAs("winnow", node, words);}
+  private static String run(EmbeddedNode node, Object... words) {
+    return runAs("winnow", node, words);
+  }
 
-private static String runAs(String role, EmbeddedNode node, Object... words) {
-String url = "--url=postgresql://%s@%s/winnow".formatted(role, node.endpoints().hosts().getFirst());
-StringWriter out = new StringWriter();
-int code = Main.commandLine().setOut(new PrintWriter(out)).setErr(new PrintWriter(out)).execute(Stream.concat(Stream.of(words).map(Object::toString), Stream.of(url)).toArray(String[]::new));
-assertThat(code).as(out.toString()).isZero();
-return out.toString();}
+  private static String runAs(String role, EmbeddedNode node, Object... words) {
+    String url =
+        "--url=postgresql://%s@%s/winnow".formatted(role, node.endpoints().hosts().getFirst());
+    StringWriter out = new StringWriter();
+    int code =
+        Main.commandLine()
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(out))
+            .execute(
+                Stream.concat(Stream.of(words).map(Object::toString), Stream.of(url))
+                    .toArray(String[]::new));
+    assertThat(code).as(out.toString()).isZero();
+    return out.toString();
+  }
 }

@@ -79,7 +79,14 @@ class ReplacedTableTest {
             .map(
                 p ->
                     new BackupManifest.Part(
-                        p.table(), p.from(), p.to(), p.columns(), p.rows() - 1, 0, p.sha256(), false))
+                        p.table(),
+                        p.from(),
+                        p.to(),
+                        p.columns(),
+                        p.rows() - 1,
+                        0,
+                        p.sha256(),
+                        false))
             .toList();
     new BackupManifest(whole.cluster(), whole.cut(), List.of(), fewer, whole.times()).write(dir);
     assertThat(run(cluster, "backup", dir)).contains("but the ledger numbered").endsWith("exit 1");

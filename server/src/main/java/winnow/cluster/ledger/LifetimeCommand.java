@@ -11,7 +11,6 @@ import winnow.cluster.ledger.old.OldCatalog;
 
 /** Changes to a {@link TableLifetime}. */
 public sealed interface LifetimeCommand extends CatalogCommand {
-  
 
   /** Raises the floor to a past watermark. Only a {@link CatalogCommit} gives it its number. */
   record Expire(long table, long seq, RowFloor.Expired below) implements LifetimeCommand {
@@ -99,8 +98,12 @@ public sealed interface LifetimeCommand extends CatalogCommand {
     public LedgerState apply(LedgerState state) {
       HolderRules.require(watermark <= state.watermark(), "no backup can have got that far");
       LedgerState next = state;
-for (long table : tables) {if (state.catalog().table(table) != null) {next = with(next, table, lifetimeOf(next, table).backedUpTo(watermark));}}
-return next;
+      for (long table : tables) {
+        if (state.catalog().table(table) != null) {
+          next = with(next, table, lifetimeOf(next, table).backedUpTo(watermark));
+        }
+      }
+      return next;
     }
   }
 

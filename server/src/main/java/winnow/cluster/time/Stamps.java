@@ -151,14 +151,16 @@ public final class Stamps {
   }
 
   /** The highest watermark that live reads are known to have had by a time, or 0. */
-public long watermarkReachedBy(Timeline timeline, long millis) {
-Stamp known = find(timeline, one -> one.lastMillis() > millis).before;
-while (known != null && known.isBlind()) {
-long blindMillis = known.lastMillis();
-known = find(timeline, one -> one.lastMillis() >= blindMillis).before;}
-return known == null ? 0 : known.watermark();}
+  public long watermarkReachedBy(Timeline timeline, long millis) {
+    Stamp known = find(timeline, one -> one.lastMillis() > millis).before;
+    while (known != null && known.isBlind()) {
+      long blindMillis = known.lastMillis();
+      known = find(timeline, one -> one.lastMillis() >= blindMillis).before;
+    }
+    return known == null ? 0 : known.watermark();
+  }
 
-private static WinnowException lost(String place, Stamp end) {
+  private static WinnowException lost(String place, Stamp end) {
     return new WinnowException(
         SqlState.INVALID_PARAMETER,
         "the times around " + place + " were lost before this cluster's backup was made",

@@ -1,9 +1,10 @@
 package winnow.door.session;
 
-import winnow.base.row.WinnowException;
 import winnow.base.row.SqlState;
-import winnow.door.session.syntax.Statement;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.door.session.syntax.Statement;
+
 /** Finds the past watermark that EXPIRE BEFORE names. */
 public final class ExpiryCutOff {
   private static final String NAME = "the cut-off";

@@ -79,11 +79,14 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
   }
 
   private static long watermarkAt(Sessions node, LedgerState read, long millis) {
-awaitTime(node, read, millis, AsOf.SETTING);
-return  node.stamps().watermarkAt(node.ledger().state().timeline(),  millis);}
+    awaitTime(node, read, millis, AsOf.SETTING);
+    return node.stamps().watermarkAt(node.ledger().state().timeline(), millis);
+  }
 
-/** Has the timeline pass a time. While no rows come, no stamp does, and the caller has one made. */
-static void awaitTime(Sessions node, LedgerState read, long millis, String what) {
+  /**
+   * Has the timeline pass a time. While no rows come, no stamp does, and the caller has one made.
+   */
+  static void awaitTime(Sessions node, LedgerState read, long millis, String what) {
     WinnowException.await(RepeatCheck.refuse(node.host(), read, millis));
     if (millis >= read.timeline().clockMillis()) {
       long now = WinnowException.await(AgreedTime.ask(node.host(), read.cluster()));
@@ -101,7 +104,8 @@ static void awaitTime(Sessions node, LedgerState read, long millis, String what)
             "Use an earlier time.");
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(Math.max(0, aheadMillis + 1)));
-      node.stamps().settle(Math.max(millis, now));}
+      node.stamps().settle(Math.max(millis, now));
+    }
   }
 
   /** A state whose watermark has this number, and the rows that came with its catalog. */

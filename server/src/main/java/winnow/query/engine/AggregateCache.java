@@ -185,6 +185,7 @@ final class AggregateCache {
    */
   static boolean keeps(Query query, Plan plan, Plan.Scan scan) {
     return query.usesCache()
+        && scan.mode() != Plan.Mode.KEYS
         && query.floorOf(scan).isWholeAt(query.watermark())
         && !Pushdown.of(scan).follows()
         && !Plans.has(plan, AggregateCache::roundsAsItMerges)

@@ -1,6 +1,5 @@
 package winnow.query.engine;
 
-import winnow.query.read.ExpiredRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -15,6 +14,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.read.ExpiredRows;
 import winnow.query.read.Pushdown;
 import winnow.query.read.ReadPlan;
 import winnow.query.read.RowFetch;
@@ -44,7 +44,7 @@ final class OneRow implements Batches {
       return scan;
     }
     ExpiredRows.requireStartKept(query.state(), query.watermark(), scan);
-Plan row = query.input(scan.types(), new OneRow(query, scan, keys));
+    Plan row = query.input(scan.types(), new OneRow(query, scan, keys));
     // Each column of the key has a condition, so as many conditions leave room for no other.
     boolean onlyKey =
         pushdown.hasOnlyConditions() && pushdown.conditions().size() == scan.table().key().size();

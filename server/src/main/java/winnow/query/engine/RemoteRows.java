@@ -1,6 +1,5 @@
 package winnow.query.engine;
 
-import winnow.query.read.ExpiredRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -10,6 +9,7 @@ import winnow.base.row.Type;
 import winnow.query.exec.memory.Ticket;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.read.ExpiredRows;
 import winnow.query.read.Fragment;
 import winnow.query.read.Read;
 import winnow.query.read.ReadPlan;
@@ -122,7 +122,7 @@ final class RemoteRows implements Batches {
       return Batches.of(List.of());
     }
     ExpiredRows.requireStartKept(query.state(), query.watermark(), scan);
-KeyLookup.Winners winners = query.winners(table, keys);
+    KeyLookup.Winners winners = query.winners(table, keys);
     return read(query.plan(table, winners));
   }
 

@@ -27,6 +27,8 @@ public sealed interface Plan {
   enum Mode {
     WINNERS,
     RAW,
+    /** The key columns of all raw rows, also of those that have expired. */
+    KEYS,
     EXCLUDED
   }
 

@@ -5,7 +5,6 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.catalog.RowFloor;
-import winnow.query.exec.function.KeyFilter;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.verdict.shard.KeyLookup;
@@ -21,8 +20,10 @@ public final class ExpiredRows {
    */
   static long floorFor(
       LedgerState state, long watermark, Plan.Scan scan, Pushdown pushdown, long firstSeq) {
-    if (scan.mode() == Plan.Mode.KEYS) {return 0;}
-RowFloor floor = state.catalog().floorOf(scan.table().id());
+    if (scan.mode() == Plan.Mode.KEYS) {
+      return 0;
+    }
+    RowFloor floor = state.catalog().floorOf(scan.table().id());
     if (!floor.isWholeAt(watermark)) {
       TimeSpan freed = floor.freedTimes();
       if (firstSeq < floor.freed() && freed != null && ReadPlan.mayPass(freed, scan, pushdown)) {
@@ -30,20 +31,34 @@ RowFloor floor = state.catalog().floorOf(scan.table().id());
       }
       return floor.freed();
     }
-requireStartKept(state, watermark, scan);
-return floor.at(watermark);}
+    requireStartKept(state, watermark, scan);
+    return floor.at(watermark);
+  }
 
-/** Refuses a scan that starts between 0 and the floor, as a follower's that has fallen behind. */
-public static void requireStartKept(LedgerState state, long watermark, Plan.Scan scan) {
-RowFloor floor = state.catalog().floorOf(scan.table().id());
-long seq = floor.isWholeAt(watermark) ? floor.at(watermark) : 0;
-if (seq == 0) {return;}
-// An equality asks for one row, as a join on _winner_seq does.
-List<Expr> bounds = scan.filter().conjuncts().stream().filter(term -> !(term instanceof Expr.Call call && call.function().equals("="))).toList();
-long start = Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), scan.columns(), Expr.and(bounds))).firstSeq();
-if (start > 0 && start < seq) {
-throw new WinnowException(RowFloor.EXPIRED, "this read starts at _seq %d, but the rows of \"%s\" below %d have expired".formatted(start, scan.table().name(), seq),
-"A job that follows the table may have missed rows. It can go on from %d.".formatted(seq));}}
+  /** Refuses a scan that starts between 0 and the floor, as a follower's that has fallen behind. */
+  public static void requireStartKept(LedgerState state, long watermark, Plan.Scan scan) {
+    RowFloor floor = state.catalog().floorOf(scan.table().id());
+    long seq = floor.isWholeAt(watermark) ? floor.at(watermark) : 0;
+    if (seq == 0) {
+      return;
+    }
+    // An equality asks for one row, as a join on _winner_seq does.
+    List<Expr> bounds =
+        scan.filter().conjuncts().stream()
+            .filter(term -> !(term instanceof Expr.Call call && call.function().equals("=")))
+            .toList();
+    long start =
+        Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), scan.columns(), Expr.and(bounds)))
+            .firstSeq();
+    if (start > 0 && start < seq) {
+      throw new WinnowException(
+          RowFloor.EXPIRED,
+          "this read starts at _seq %d, but the rows of \"%s\" below %d have expired"
+              .formatted(start, scan.table().name(), seq),
+          "A job that follows the table may have missed rows. It can go on from %d."
+              .formatted(seq));
+    }
+  }
 
   /** The key index keeps expired winners. To a read at this watermark they are absent. */
   public static KeyLookup.Winners hide(

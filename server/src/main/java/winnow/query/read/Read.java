@@ -1,6 +1,5 @@
 package winnow.query.read;
 
-import winnow.query.plan.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +22,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.query.plan.Plan;
 import winnow.query.read.ReadPlacement.Need;
 
 /**
@@ -250,7 +250,8 @@ public final class Read implements AutoCloseable {
     RowFloor floor = state.catalog().floorOf(plan.table());
     if (state.catalog().table(plan.table()) == null) {
       fail(new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped"));
-    } else if (Math.max(plan.firstSeq(), plan.floor()) < floor.freed() && fragment.scan().mode() != Plan.Mode.KEYS) {
+    } else if (Math.max(plan.firstSeq(), plan.floor()) < floor.freed()
+        && fragment.scan().mode() != Plan.Mode.KEYS) {
       fail(floor.refusal(plan.watermark()));
     } else if (shared.host().nowMillis() - stuckSinceMillis >= patienceMillis(state, stuck)) {
       fail(damage != null ? damage : unavailable(stuck));

@@ -28,7 +28,7 @@ import winnow.query.sql.syntax.Tokens;
 /** Finds what a table's name stands for. */
 final class Tables {
   static final Map<String, Mode> MODES =
-      Map.of("public", Mode.WINNERS, "raw", Mode.RAW, "excluded", Mode.EXCLUDED);
+      Map.of("public", Mode.WINNERS, "raw", Mode.RAW, "keys", Mode.KEYS, "excluded", Mode.EXCLUDED);
 
   private final BindingContext statement;
   private final Scope scope;
@@ -117,6 +117,9 @@ final class Tables {
     if (source == null) {
       return rows;
     }
+    if (table != null && mode == Mode.KEYS) {
+      return rows.as(written, table.key().stream().sorted().map(source.columns()::get).toList());
+    }
     List<Names.Column> columns = new ArrayList<>(rows.names().columns());
     columns.subList(source.columns().size(), Relations.require(catalog, name).size()).clear();
     return new Rows(rows.rel(), new Names(List.of(), columns)).as(written, source.columns());
@@ -153,7 +156,7 @@ final class Tables {
     List<Integer> added =
         switch (mode) {
           case WINNERS -> List.of(Scan.SEQ);
-          case RAW -> List.of(Scan.SEQ, Scan.EXCLUDED);
+          case RAW, KEYS -> List.of(Scan.SEQ, Scan.EXCLUDED);
           case EXCLUDED -> List.of(Scan.SEQ, Scan.WINNER_SEQ, Scan.DIFFERS);
         };
     List<Integer> columns =
@@ -162,8 +165,10 @@ final class Tables {
         statement.variables().fresh(columns.stream().map(at -> Scan.typeOf(table, at)).toList());
     List<Names.Column> names = new ArrayList<>();
     for (PastNames.ColumnName own : past.columns(table)) {
-      names.add(
-          new Names.Column(own.name(), variables.get(own.position()), own.later(), own.later()));
+      if (mode != Mode.KEYS || table.key().contains(own.position())) {
+        names.add(
+            new Names.Column(own.name(), variables.get(own.position()), own.later(), own.later()));
+      }
     }
     for (int at = table.fields().size(); at < columns.size(); at++) {
       String name = PlanText.columnName(table, columns.get(at));

@@ -1,6 +1,5 @@
 package winnow.rows.repair;
 
-import winnow.base.host.Setting;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import winnow.base.host.Host;
+import winnow.base.host.Setting;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;

@@ -1,7 +1,7 @@
 package winnow.tools.cli;
 
-import java.sql.PreparedStatement;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -52,30 +52,41 @@ record VerifySlice(String table, List<String> key, int from, int to) {
       statement.execute("SET winnow.as_of = " + watermark);
       statement.execute("SET winnow.cache = off");
       String name = Identifiers.quote(table);
-return audit(statement, "keys." + name, "public." + name, floor(open));}}
+      return audit(statement, "keys." + name, "public." + name, floor(open));
+    }
+  }
 
-/** Today's, since rows may have expired after the audit's watermark. */
-private long floor(Connection open) throws SQLException {
-try (Statement catchUp = open.createStatement(); PreparedStatement ask = open.prepareStatement("SELECT floor FROM sys.tables WHERE name = ?")) {
-catchUp.execute("SELECT watermark()");
-ask.setString(1, table);
-ResultSet row = ask.executeQuery();
-return row.next() ? row.getLong(1) : 0;}}
+  /** Today's, since rows may have expired after the audit's watermark. */
+  private long floor(Connection open) throws SQLException {
+    try (Statement catchUp = open.createStatement();
+        PreparedStatement ask =
+            open.prepareStatement("SELECT floor FROM sys.tables WHERE name = ?")) {
+      catchUp.execute("SELECT watermark()");
+      ask.setString(1, table);
+      ResultSet row = ask.executeQuery();
+      return row.next() ? row.getLong(1) : 0;
+    }
+  }
 
-  /** Compares a relation that has the key, {@code _seq} and {@code _excluded} with its winners. Those below the floor have expired. */
+  /**
+   * Compares a relation that has the key, {@code _seq} and {@code _excluded} with its winners.
+   * Those below the floor have expired.
+   */
   Finding audit(Statement statement, String raw, String winners, long floor) throws SQLException {
     String keys = key.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
     String source = " FROM " + raw + filter() + " GROUP BY " + keys + ") AS per_key";
-    String unexpired = floor == 0 ? "" : (filter().isEmpty() ? " WHERE" : " AND") + " _seq >= " + floor;
-long served = numbers(statement, "SELECT count(*) FROM " + winners + filter() + unexpired)[0];
-long[] found =
+    String unexpired =
+        floor == 0 ? "" : (filter().isEmpty() ? " WHERE" : " AND") + " _seq >= " + floor;
+    long served = numbers(statement, "SELECT count(*) FROM " + winners + filter() + unexpired)[0];
+    long[] found =
         numbers(
             statement,
             "SELECT sum(sent), count(*), count(*) FILTER (WHERE "
                 + WRONG
-                + "), count(*) FILTER (WHERE lowest < %s) FROM (SELECT ".formatted(2 * floor) + OF_KEY
+                + "), count(*) FILTER (WHERE lowest < %s) FROM (SELECT ".formatted(2 * floor)
+                + OF_KEY
                 + source);
-    
+
     List<String> examples = new ArrayList<>();
     if (found[2] > 0) {
       String named = "SELECT concat_ws(', ', " + keys + ") AS named, " + OF_KEY + source;

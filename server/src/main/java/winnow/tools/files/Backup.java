@@ -2,9 +2,6 @@ package winnow.tools.files;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
-import winnow.cluster.ledger.Catalog;
-import winnow.base.row.Table;
-import winnow.cluster.ledger.catalog.RowFloor;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.IOException;
@@ -24,6 +21,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Presence;
+import winnow.base.row.Table;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.CountedCut;
 import winnow.door.session.backup.SavedStamps;
@@ -37,8 +37,8 @@ import winnow.tools.files.BackupPlan.Span;
  */
 public final class Backup {
   private static final Duration BETWEEN_MANIFESTS = Duration.ofSeconds(5);
-private static final int MOST_CUTS = 5;
-private static final int TABLES_AT_ONCE = 1000;
+  private static final int MOST_CUTS = 5;
+  private static final int TABLES_AT_ONCE = 1000;
 
   private final BackupCrew crew;
   private final Path folder;
@@ -71,57 +71,79 @@ private static final int TABLES_AT_ONCE = 1000;
         throw Problems.of("another backup is writing to " + folder);
       }
       for (int cuts = 1; ; cuts++) {
-try {save(); return;} catch (SQLException failure) {
-// What is saved so far stays, and a later cut saves the keys of what has expired.
-if (!RowFloor.EXPIRED.code().equals(failure.getSQLState()) || cuts == MOST_CUTS) {throw failure;}}}
+        try {
+          save();
+          return;
+        } catch (SQLException failure) {
+          // What is saved so far stays, and a later cut saves the keys of what has expired.
+          if (!RowFloor.EXPIRED.code().equals(failure.getSQLState()) || cuts == MOST_CUTS) {
+            throw failure;
+          }
+        }
+      }
     }
   }
 
   private void save() throws SQLException, IOException {
-      CountedCut counted = cut();
-      BackupCut cut = counted.cut();
-      BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
-      BackupManifest earlier = runs.begin(cut);
-      extend(earlier, cut.catalog(), BackupPlan.missing(crew, earlier, counted));
-      BackupManifest finished = withParts(earlier).finished(cut, times(earlier, cut));
-      // The retries may have outlasted a restart of all nodes from older copies.
-      runs.requireHistory(cut, cut().cut());
-      runs.finish(finished);
-if (cut.hasPasswords()) {announce(cut);}
+    CountedCut counted = cut();
+    BackupCut cut = counted.cut();
+    BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
+    BackupManifest earlier = runs.begin(cut);
+    extend(earlier, cut.catalog(), BackupPlan.missing(crew, earlier, counted));
+    BackupManifest finished = withParts(earlier).finished(cut, times(earlier, cut));
+    // The retries may have outlasted a restart of all nodes from older copies.
+    runs.requireHistory(cut, cut().cut());
+    runs.finish(finished);
+    if (cut.hasPasswords()) {
+      announce(cut);
+    }
+    out.printf(
+        "%,d rows added, from watermark %s to %s%n",
+        rows.get(), earlier.watermark(), cut.watermark());
+    reportExpired(finished, cut);
+    if (lostPages > 0) {
       out.printf(
-          "%,d rows added, from watermark %s to %s%n",
-          rows.get(), earlier.watermark(), cut.watermark());
-      reportExpired(finished, cut);
-if (lostPages > 0) {
+          "Pages of old times that no node has: %,d. A restored cluster refuses those times.%n",
+          lostPages);
+    }
+    if (!cut.hasPasswords()) {
+      out.println("Passwords are not saved, since only an admin may read them.");
+    }
+    out.flush();
+  }
+
+  private void reportExpired(BackupManifest finished, BackupCut cut) {
+    for (Table table : cut.tables()) {
+      long missed =
+          finished.parts().stream()
+              .filter(part -> part.keysOnly() && part.table() == table.id())
+              .mapToLong(Part::rows)
+              .sum();
+      if (missed > 0) {
         out.printf(
-            "Pages of old times that no node has: %,d. A restored cluster refuses those times.%n",
-            lostPages);
+            "Warning: %,d rows of %s expired before this folder had them. It has only their keys.%n",
+            missed, table.name());
       }
-      if (!cut.hasPasswords()) {
-        out.println("Passwords are not saved, since only an admin may read them.");
-      }
-      out.flush();
-}
+    }
+  }
 
-private void reportExpired(BackupManifest finished, BackupCut cut) {
-for (Table table : cut.tables()) {
-long missed = finished.parts().stream().filter(part -> part.keysOnly() && part.table() == table.id()).mapToLong(Part::rows).sum();
-if (missed > 0) {out.printf("Warning: %,d rows of %s expired before this folder had them. It has only their keys.%n", missed, table.name());}}}
+  /** Lets the rows expire that {@code expire_after_backup} holds back. */
+  private void announce(BackupCut cut) throws SQLException, IOException {
+    for (List<Table> some : Lists.partition(cut.tables(), TABLES_AT_ONCE)) {
+      String ids = Joiner.on(',').join(Lists.transform(some, Table::id));
+      crew.control().number(BackupCalls.of("backup_finish", cut.cluster(), cut.watermark(), ids));
+    }
+  }
 
-/** Lets the rows expire that {@code expire_after_backup} holds back. */
-private void announce(BackupCut cut) throws SQLException, IOException {
-for (List<Table> some : Lists.partition(cut.tables(), TABLES_AT_ONCE)) {
-String ids = Joiner.on(',').join(Lists.transform(some, Table::id));
-crew.control().number(BackupCalls.of("backup_finish", cut.cluster(), cut.watermark(), ids));}}
-
-private CountedCut cut() throws SQLException, IOException {
+  private CountedCut cut() throws SQLException, IOException {
     return CountedCut.FORMAT.open(crew.control().bytes(BackupCalls.of("backup_begin")));
   }
 
-  private void extend(BackupManifest earlier, Catalog catalog, List<Span> missing) throws SQLException, IOException {
+  private void extend(BackupManifest earlier, Catalog catalog, List<Span> missing)
+      throws SQLException, IOException {
     long all = rows.get() + missing.stream().mapToLong(Span::rows).sum();
     parts.clear();
-parts.addAll(earlier.parts());
+    parts.addAll(earlier.parts());
     try {
       crew.run(
           missing,
@@ -168,7 +190,13 @@ parts.addAll(earlier.parts());
     long table = span.table().id();
     int columns = span.table().fields().size();
     String call =
-        BackupCalls.of(keysOnly ? "backup_keys" : "backup_part", table, columns, span.from(), span.to(), span.rows());
+        BackupCalls.of(
+            keysOnly ? "backup_keys" : "backup_part",
+            table,
+            columns,
+            span.from(),
+            span.to(),
+            span.rows());
     try (DraftFile draft =
         new DraftFile(folder.resolve(Part.file(table, span.from(), span.to())))) {
       var file = new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(draft.path()));
@@ -178,7 +206,15 @@ parts.addAll(earlier.parts());
       draft.publish();
       String sha256 = file.hash().toString();
       parts.add(
-          new Part(table, span.from(), span.to(), columns, span.rows(), span.winners(), sha256, keysOnly));
+          new Part(
+              table,
+              span.from(),
+              span.to(),
+              columns,
+              span.rows(),
+              span.winners(),
+              sha256,
+              keysOnly));
       rows.addAndGet(span.rows());
     }
   }

@@ -41,12 +41,20 @@ public record BackupManifest(
   /** A table as it was at the last watermark at which it was saved. */
   public record Dropped(Table table, long watermark) {}
 
-  /** All of a table's rows numbered in {@code [from, to)}, with its first {@code columns}.
- *
- * @param keysOnly whether they had expired, so that all columns but the key are NULL
- */
+  /**
+   * All of a table's rows numbered in {@code [from, to)}, with its first {@code columns}.
+   *
+   * @param keysOnly whether they had expired, so that all columns but the key are NULL
+   */
   public record Part(
-      long table, long from, long to, int columns, long rows, long winners, String sha256, boolean keysOnly) {
+      long table,
+      long from,
+      long to,
+      int columns,
+      long rows,
+      long winners,
+      String sha256,
+      boolean keysOnly) {
     String file() {
       return file(table, from, to);
     }

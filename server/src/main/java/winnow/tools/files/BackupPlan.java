@@ -1,6 +1,5 @@
 package winnow.tools.files;
 
-import winnow.cluster.ledger.Catalog;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import winnow.base.row.Table;
 import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.Catalog;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.CountedCut;
 import winnow.tools.files.BackupManifest.Part;
@@ -38,10 +38,10 @@ final class BackupPlan {
       throws SQLException, IOException {
     BackupCut cut = ledger.cut();
     List<Span> holes = new ArrayList<>();
-Catalog catalog = cut.catalog();
+    Catalog catalog = cut.catalog();
     for (Table table : cut.tables()) {
       long floor = catalog.floorOf(table.id()).seq();
-long from = 0;
+      long from = 0;
       for (Part part : have.partsOf(table, cut.watermark())) {
         holes.addAll(splitAt(floor, table, from, part.from()));
         from = part.to();
@@ -61,11 +61,12 @@ long from = 0;
   }
 
   /** A part has whole rows, or only the keys of expired ones. */
-private static List<Span> splitAt(long floor, Table table, long from, long to) {
-long middle = Math.max(from, Math.min(floor, to));
-return List.of(new Span(table, from, middle, 0, 0), new Span(table, middle, to, 0, 0));}
+  private static List<Span> splitAt(long floor, Table table, long from, long to) {
+    long middle = Math.max(from, Math.min(floor, to));
+    return List.of(new Span(table, from, middle, 0, 0), new Span(table, middle, to, 0, 0));
+  }
 
-private static void requireAllRows(BackupManifest have, List<Span> planned, CountedCut ledger) {
+  private static void requireAllRows(BackupManifest have, List<Span> planned, CountedCut ledger) {
     Map<Long, Long> rows = new HashMap<>();
     have.parts().forEach(part -> rows.merge(part.table(), part.rows(), Long::sum));
     planned.forEach(span -> rows.merge(span.table.id(), span.rows, Long::sum));

@@ -1,12 +1,12 @@
 package winnow.tools.files;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Presence;
 import winnow.base.row.Table;
@@ -21,7 +21,12 @@ import winnow.door.session.backup.BackupCut;
  * @param expired the files of rows that had expired when they were saved, which hold only keys
  */
 record BackupTable(
-    Table table, boolean dropped, long watermark, boolean hasNumbers, List<Stored> files, List<Stored> expired) {
+    Table table,
+    boolean dropped,
+    long watermark,
+    boolean hasNumbers,
+    List<Stored> files,
+    List<Stored> expired) {
   private static final String OLD_FILE = "manifest";
   private static final OldFormat<Version1> OLD_FORMAT =
       new OldFormat<>("backup", 1, Version1.class);
@@ -53,7 +58,8 @@ record BackupTable(
       for (Saved1 saved : old.tables) {
         if (all.stream().noneMatch(newer -> newer.table.id() == saved.table.id())) {
           boolean dropped = saved.dropped || cut != null;
-          all.add(new BackupTable(saved.table, dropped, old.watermark, false, saved.files, List.of()));
+          all.add(
+              new BackupTable(saved.table, dropped, old.watermark, false, saved.files, List.of()));
         }
       }
     }
@@ -63,10 +69,12 @@ record BackupTable(
 
   private static BackupTable of(BackupManifest manifest, Table table, boolean dropped, long at) {
     List<Stored> files = new ArrayList<>();
-List<Stored> expired = new ArrayList<>();
-for (BackupManifest.Part p : manifest.partsOf(table, at)) {
-(p.keysOnly() ? expired : files).add(new Stored(p.file(), p.columns(), p.rows(), p.winners(), p.sha256()));}
-return new BackupTable(table, dropped, at, true, files, expired);
+    List<Stored> expired = new ArrayList<>();
+    for (BackupManifest.Part p : manifest.partsOf(table, at)) {
+      (p.keysOnly() ? expired : files)
+          .add(new Stored(p.file(), p.columns(), p.rows(), p.winners(), p.sha256()));
+    }
+    return new BackupTable(table, dropped, at, true, files, expired);
   }
 
   long rows() {
@@ -77,24 +85,31 @@ return new BackupTable(table, dropped, at, true, files, expired);
     return files.stream().mapToLong(Stored::winners).sum();
   }
 
-  long expiredRows() {return expired.stream().mapToLong(Stored::rows).sum();}
+  long expiredRows() {
+    return expired.stream().mapToLong(Stored::rows).sum();
+  }
 
-long expiredKeys() {return expired.stream().mapToLong(Stored::winners).sum();}
+  long expiredKeys() {
+    return expired.stream().mapToLong(Stored::winners).sum();
+  }
 
-/** What tells it from other tables of its name. */
+  /** What tells it from other tables of its name. */
   String label() {
     return table.name() + "@" + table.id();
   }
 
   String describe() {
-    String keys = expired.isEmpty() ? "" : ", and only the keys of %,d more".formatted(expiredKeys());
-return "%s: %,d winners%s%s".formatted(label(), winners(), keys, dropped ? ", dropped since" : "");
+    String keys =
+        expired.isEmpty() ? "" : ", and only the keys of %,d more".formatted(expiredKeys());
+    return "%s: %,d winners%s%s"
+        .formatted(label(), winners(), keys, dropped ? ", dropped since" : "");
   }
 
   /** Reads every file, and fails unless each is as it was written. */
   void check(Path folder) {
     String content = "a part of table " + table.name();
-    Stream.concat(files.stream(), expired.stream()).parallel()
+    Stream.concat(files.stream(), expired.stream())
+        .parallel()
         .forEach(
             stored -> BackupManifest.check(folder.resolve(stored.file), stored.sha256, content));
   }

@@ -1,8 +1,5 @@
 package winnow.tools.files;
 
-import winnow.base.row.TableOption;
-import winnow.cluster.ledger.catalog.RowFloor;
-import winnow.cluster.ledger.Catalog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,7 +18,10 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import winnow.base.row.Table;
+import winnow.base.row.TableOption;
+import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Stamp;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.SavedStamps;
 import winnow.tools.files.BackupManifest.Part;
@@ -39,7 +39,7 @@ final class RestoreOfCluster {
   private final Client control;
   private final Path folder;
   private final BackupCut cut;
-private final Catalog catalog;
+  private final Catalog catalog;
   private final String backup;
   private final List<BackupManifest.Times> times;
   private final Progress progress;
@@ -62,7 +62,7 @@ private final Catalog catalog;
     this.control = crew.control();
     this.folder = folder;
     this.cut = cut;
-this.catalog = cut.catalog();
+    this.catalog = cut.catalog();
     this.backup = cut.name();
     this.times = manifest.times();
     this.progress = progress;
@@ -176,13 +176,18 @@ this.catalog = cut.catalog();
     }
   }
 
-  private long shownRows(BackupTable saved) {return saved.rows() + saved.expiredRows() - catalog.floorOf(saved.table().id()).expired().rows();}
+  private long shownRows(BackupTable saved) {
+    return saved.rows()
+        + saved.expiredRows()
+        - catalog.floorOf(saved.table().id()).expired().rows();
+  }
 
-private long shownWinners(BackupTable saved) {
-RowFloor.Expired below = catalog.floorOf(saved.table().id()).expired();
-return saved.winners() + saved.expiredKeys() - (below.rows() - below.losers());}
+  private long shownWinners(BackupTable saved) {
+    RowFloor.Expired below = catalog.floorOf(saved.table().id()).expired();
+    return saved.winners() + saved.expiredKeys() - (below.rows() - below.losers());
+  }
 
-/** A feed that began sooner would wait for the index, with its rows unreadable. */
+  /** A feed that began sooner would wait for the index, with its rows unreadable. */
   private void awaitKeyIndex() throws SQLException, IOException {
     String ask = BackupCalls.of("restore_behind");
     long most = 0;
@@ -196,9 +201,14 @@ return saved.winners() + saved.expiredKeys() - (below.rows() - below.losers());}
   private void report(List<BackupTable> tables, long resumed) {
     for (BackupTable saved : tables) {
       out.printf("%s: %,d winners, as in the backup%n", saved.table().name(), shownWinners(saved));
-if (saved.rows() > shownRows(saved)) {
-out.printf("  The backup also has %,d of its expired rows, which --table with --as restores.%n", saved.rows() - shownRows(saved));}
-if (saved.table().option(TableOption.RETENTION) != null) {out.println("  Its retention is off, until you set it again.");}
+      if (saved.rows() > shownRows(saved)) {
+        out.printf(
+            "  The backup also has %,d of its expired rows, which --table with --as restores.%n",
+            saved.rows() - shownRows(saved));
+      }
+      if (saved.table().option(TableOption.RETENTION) != null) {
+        out.println("  Its retention is off, until you set it again.");
+      }
     }
     out.printf(
         "Every _seq and watermark up to %s is as it was. New rows are numbered from %s.%n",

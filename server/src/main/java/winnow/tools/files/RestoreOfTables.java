@@ -76,12 +76,23 @@ final class RestoreOfTables {
     List<Client.Work<Boolean>> steps = new ArrayList<>();
     long rows = 0;
     // Whatever their place was, the expired keys go first, so that one floor hides just them.
-for (Stored file : table.saved().expired()) {
-long rowsBefore = rows;
-steps.add(open -> {table.appendKeys(open, folder, file, rowsBefore); return true;});
-rows += file.winners();}
-if (rows > 0) {steps.add(open -> {table.expireKeys(open); return true;});}
-for (Stored file : table.saved().files()) {
+    for (Stored file : table.saved().expired()) {
+      long rowsBefore = rows;
+      steps.add(
+          open -> {
+            table.appendKeys(open, folder, file, rowsBefore);
+            return true;
+          });
+      rows += file.winners();
+    }
+    if (rows > 0) {
+      steps.add(
+          open -> {
+            table.expireKeys(open);
+            return true;
+          });
+    }
+    for (Stored file : table.saved().files()) {
       long rowsBefore = rows;
       steps.add(
           open -> {

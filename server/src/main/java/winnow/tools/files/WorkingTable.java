@@ -63,23 +63,37 @@ final class WorkingTable {
   /** Sends what the table lacks of a file, which comes after so many rows. */
   void append(Connection open, Path folder, Stored file, long rowsBefore)
       throws SQLException, IOException {
-send(open, saved.hasNumbers() ? "restore_append" : "restore_text", folder, file, rowsBefore, file.rows());}
+    send(
+        open,
+        saved.hasNumbers() ? "restore_append" : "restore_text",
+        folder,
+        file,
+        rowsBefore,
+        file.rows());
+  }
 
-/** The same for the winners of a file that has only keys. Its losers' winners may come later. */
-void appendKeys(Connection open, Path folder, Stored file, long rowsBefore) throws SQLException, IOException {
-send(open, "restore_keys", folder, file, rowsBefore, file.winners());}
+  /** The same for the winners of a file that has only keys. Its losers' winners may come later. */
+  void appendKeys(Connection open, Path folder, Stored file, long rowsBefore)
+      throws SQLException, IOException {
+    send(open, "restore_keys", folder, file, rowsBefore, file.winners());
+  }
 
-/** Follows the last file of keys. If whole rows have come already, an earlier try has done it. */
-void expireKeys(Connection open) throws SQLException {
-rows = UNKNOWN;
-if (takeOver(open) == saved.expiredKeys()) {
-Client.execute(open, "ALTER TABLE " + name + " EXPIRE BEFORE " + number(open, "SELECT watermark()"));}}
+  /** Follows the last file of keys. If whole rows have come already, an earlier try has done it. */
+  void expireKeys(Connection open) throws SQLException {
+    rows = UNKNOWN;
+    if (takeOver(open) == saved.expiredKeys()) {
+      Client.execute(
+          open, "ALTER TABLE " + name + " EXPIRE BEFORE " + number(open, "SELECT watermark()"));
+    }
+  }
 
-private void send(Connection open, String procedure, Path folder, Stored file, long rowsBefore, long fileRows) throws SQLException, IOException {
-long present = rows == UNKNOWN ? takeOver(open) : rows;
+  private void send(
+      Connection open, String procedure, Path folder, Stored file, long rowsBefore, long fileRows)
+      throws SQLException, IOException {
+    long present = rows == UNKNOWN ? takeOver(open) : rows;
     rows = UNKNOWN;
     if (present < rowsBefore + fileRows) {
-      
+
       InputStream data = Files.newInputStream(folder.resolve(file.file()));
       present +=
           BackupCalls.send(

@@ -1,11 +1,11 @@
 package winnow.door.session.backup;
 
-import java.util.stream.IntStream;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Field;
@@ -105,13 +105,27 @@ final class BackupReads {
   }
 
   /** With {@code keysOnly}, all other columns are NULL, and the rows may have expired. */
-Result part(long id, long columns, long from, long to, long rows, boolean keysOnly) {
+  Result part(long id, long columns, long from, long to, long rows, boolean keysOnly) {
     LedgerState state = awaitWatermark(to);
     Table table = table(state, id, "a table");
     List<Field> fields = Procedures.firstFields(table, columns);
     String names =
-        IntStream.range(0, fields.size()).mapToObj(at -> keysOnly && !table.key().contains(at) ? "NULL::" + fields.get(at).type() : Identifiers.quote(fields.get(at).name())).collect(Collectors.joining(","));
-    Batches raw = read(state, keysOnly ? "keys" : "raw", table, names + ", _seq, _excluded", from, to, "ORDER BY _seq");
+        IntStream.range(0, fields.size())
+            .mapToObj(
+                at ->
+                    keysOnly && !table.key().contains(at)
+                        ? "NULL::" + fields.get(at).type()
+                        : Identifiers.quote(fields.get(at).name()))
+            .collect(Collectors.joining(","));
+    Batches raw =
+        read(
+            state,
+            keysOnly ? "keys" : "raw",
+            table,
+            names + ", _seq, _excluded",
+            from,
+            to,
+            "ORDER BY _seq");
     List<Field> chunk = List.of(new Field("chunk", Type.BYTEA, true));
     return new Result.CopyOut(
         new CopyWriter(PartChunk.BINARY, chunk, ZoneOffset.UTC),
@@ -119,8 +133,18 @@ Result part(long id, long columns, long from, long to, long rows, boolean keysOn
         new PartPacker(raw, fields, rows));
   }
 
-  /** One state gives the table's name, the plan and the rows. It reads at the range's end, where no floor holds that has risen since the cut. */
-private Batches read(LedgerState state, String schema, Table table, String select, long from, long to, String rest) {
+  /**
+   * One state gives the table's name, the plan and the rows. It reads at the range's end, where no
+   * floor holds that has risen since the cut.
+   */
+  private Batches read(
+      LedgerState state,
+      String schema,
+      Table table,
+      String select,
+      long from,
+      long to,
+      String rest) {
     String name = table.name();
     Access access = session.access();
     access.require(state.catalog(), Privilege.SELECT, name);
@@ -133,7 +157,9 @@ private Batches read(LedgerState state, String schema, Table table, String selec
             node.engine().prepare(state.catalog(), sql, List.of()),
             new Batch(1, List.of()),
             new QueryEngine.Context(
-                state, to, ZoneOffset.UTC,
+                state,
+                to,
+                ZoneOffset.UTC,
                 session.transaction().nowMicros(),
                 session.transaction().statementMicros(),
                 session.variables().all(),

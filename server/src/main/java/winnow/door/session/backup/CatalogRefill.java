@@ -1,6 +1,5 @@
 package winnow.door.session.backup;
 
-import winnow.base.row.TableOption;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Catalog;
@@ -84,9 +84,11 @@ public final class CatalogRefill {
   }
 
   /** The restored rows are old, and would otherwise expire as soon as they are back. */
-private static Map<String, String> withoutRetention(Table table) {return table.withOptions(Map.of(), List.of(TableOption.RETENTION.sqlName())).options();}
+  private static Map<String, String> withoutRetention(Table table) {
+    return table.withOptions(Map.of(), List.of(TableOption.RETENTION.sqlName())).options();
+  }
 
-private static <T> void inEntries(
+  private static <T> void inEntries(
       Ledger ledger,
       Collection<T> all,
       ToIntFunction<T> size,

@@ -1,10 +1,9 @@
 package winnow.door.session.backup;
 
-import winnow.query.exec.Streams;
-import java.util.stream.IntStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
@@ -15,6 +14,7 @@ import winnow.door.copy.ByteSource;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.SourceStream;
 import winnow.door.copy.Target;
+import winnow.query.exec.Streams;
 
 /** The checked rows of a backup's part as a client sends it, with their numbers and verdicts. */
 public final class PartRows implements Batches {
@@ -57,14 +57,21 @@ public final class PartRows implements Batches {
   }
 
   /** Takes it over, and leaves out its losers. */
-Batches winners() {
-return Streams.closing(() -> {
-for (Batch batch = next(); batch != null; batch = next()) {
-int[] kept = IntStream.range(0, batch.rows()).filter(row -> !isExcluded(row)).toArray();
-if (kept.length > 0) {return batch.gather(kept, kept.length);}}
-return null;}, this::close);}
+  Batches winners() {
+    return Streams.closing(
+        () -> {
+          for (Batch batch = next(); batch != null; batch = next()) {
+            int[] kept = IntStream.range(0, batch.rows()).filter(row -> !isExcluded(row)).toArray();
+            if (kept.length > 0) {
+              return batch.gather(kept, kept.length);
+            }
+          }
+          return null;
+        },
+        this::close);
+  }
 
-/** The numbers of the last batch's rows. */
+  /** The numbers of the last batch's rows. */
   long[] seqs() {
     return chunk().seqs().seqs(first, end);
   }

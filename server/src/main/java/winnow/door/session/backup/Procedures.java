@@ -1,6 +1,5 @@
 package winnow.door.session.backup;
 
-import winnow.cluster.ledger.LifetimeCommand;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +26,7 @@ import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.catalog.Right;
@@ -79,8 +79,16 @@ public final class Procedures {
               () -> reads.counts(number(0), text(1), number(2), number(3), number(4)));
       case "backup_stamps/2" -> bytes(() -> stamps(number(0), number(1)));
       case "backup_part/5", "backup_keys/5" ->
-          plain(() -> reads.part(number(0), number(1), number(2), number(3), number(4), name.equals("backup_keys")));
-case "backup_finish/3" -> row(Type.INT8, () -> noteBackup(text(0), number(1), text(2)));
+          plain(
+              () ->
+                  reads.part(
+                      number(0),
+                      number(1),
+                      number(2),
+                      number(3),
+                      number(4),
+                      name.equals("backup_keys")));
+      case "backup_finish/3" -> row(Type.INT8, () -> noteBackup(text(0), number(1), text(2)));
       case "restore_begin/1" -> sealed(BackupCut.FORMAT, this::begin);
       case "restore_stamps/2" ->
           sealed(SavedStamps.FORMAT, saved -> saved.restore(node.ledger(), text(0)));
@@ -92,8 +100,9 @@ case "backup_finish/3" -> row(Type.INT8, () -> noteBackup(text(0), number(1), te
       case "restore_skip/1" -> answer(() -> skip(number(0)));
       case "restore_append/3" ->
           copyIn(source -> append(text(0), number(1), number(2), part(source)));
-      case "restore_keys/3" -> copyIn(source -> append(text(0), number(1), number(2), winnersOf(source)));
-case "restore_text/3" ->
+      case "restore_keys/3" ->
+          copyIn(source -> append(text(0), number(1), number(2), winnersOf(source)));
+      case "restore_text/3" ->
           copyIn(source -> append(text(0), number(1), number(2), oldPart(source)));
       case "restore_note/2" -> answer(() -> noteOrigin(text(0), text(1)));
       case "restore_noted/2" -> answer(() -> hasOrigin(text(0), text(1)) ? 1 : 0);
@@ -111,15 +120,24 @@ case "restore_text/3" ->
   }
 
   /** Lets the rows expire that waited for this backup. The tables' ids are joined by commas. */
-private Batch noteBackup(String cluster, long watermark, String tables) {
-LedgerState state = session.transaction().catchUp();
-session.require(Right.ADMIN, "let rows expire");
-if (!cluster.equals(Long.toString(state.cluster().id()))) {throw new WinnowException(SqlState.WRONG_STATE, "this backup is of another cluster");}
-List<Long> ids = Splitter.on(',').splitToStream(tables).map(id -> number(id, 2)).distinct().filter(id -> state.catalog().table(id) != null).toList();
-var note = new LifetimeCommand.NoteBackup(ids, watermark);
-return Batch.of(LongColumn.of(WinnowException.await(node.ledger().propose(note))));}
+  private Batch noteBackup(String cluster, long watermark, String tables) {
+    LedgerState state = session.transaction().catchUp();
+    session.require(Right.ADMIN, "let rows expire");
+    if (!cluster.equals(Long.toString(state.cluster().id()))) {
+      throw new WinnowException(SqlState.WRONG_STATE, "this backup is of another cluster");
+    }
+    List<Long> ids =
+        Splitter.on(',')
+            .splitToStream(tables)
+            .map(id -> number(id, 2))
+            .distinct()
+            .filter(id -> state.catalog().table(id) != null)
+            .toList();
+    var note = new LifetimeCommand.NoteBackup(ids, watermark);
+    return Batch.of(LongColumn.of(WinnowException.await(node.ledger().propose(note))));
+  }
 
-private byte[] stamps(long from, long to) {
+  private byte[] stamps(long from, long to) {
     session.transaction().catchUp();
     return SavedStamps.FORMAT.seal(SavedStamps.of(node.host(), node.ledger().state(), from, to));
   }
@@ -225,9 +243,11 @@ private byte[] stamps(long from, long to) {
     return target -> new PartRows(source, target, node.memory(), 0);
   }
 
-  private Function<Target, Batches> winnersOf(ByteSource source) {return target -> new PartRows(source, target, node.memory(), 0).winners();}
+  private Function<Target, Batches> winnersOf(ByteSource source) {
+    return target -> new PartRows(source, target, node.memory(), 0).winners();
+  }
 
-/** Of a release before 0.4.0. */
+  /** Of a release before 0.4.0. */
   private Function<Target, Batches> oldPart(ByteSource source) {
     CopyOptions text = CopyOptions.of(Map.of());
     return target ->
@@ -267,9 +287,12 @@ private byte[] stamps(long from, long to) {
     return arguments.get(position);
   }
 
-  private long number(int position) {return number(text(position), position);}
+  private long number(int position) {
+    return number(text(position), position);
+  }
 
-private static long number(String text, int position) {if (!text.matches("[0-9]{1,18}")) {
+  private static long number(String text, int position) {
+    if (!text.matches("[0-9]{1,18}")) {
       throw new WinnowException(
           SqlState.INVALID_PARAMETER, "argument " + (position + 1) + " must be a whole number");
     }

@@ -66,7 +66,7 @@ public final class Definitions {
       case Statement.AddColumns add -> relations.addColumns(add);
       case Statement.AlterOptions alter -> relations.alterOptions(alter);
       case Statement.Expire expire -> relations.expire(expire);
-case Statement.AddIndex add -> relations.addIndex(add);
+      case Statement.AddIndex add -> relations.addIndex(add);
       case Statement.Rename rename -> relations.rename(rename);
       case Statement.CreateRole create -> roles.createRole(create);
       case Statement.SetPassword set -> roles.setPassword(set);

@@ -1,26 +1,27 @@
 package winnow.door.session.definition;
 
-import winnow.door.session.Notice;
-import winnow.cluster.ledger.View;
-import winnow.cluster.ledger.Relations;
-import winnow.cluster.ledger.Catalog;
-import winnow.base.row.LongColumn;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
-import winnow.query.engine.QueryEngine;
-import winnow.cluster.ledger.CatalogCommand;
-import winnow.base.value.Identifiers;
-import winnow.cluster.ledger.LifetimeCommand;
-import winnow.cluster.ledger.catalog.RowFloor;
-import winnow.cluster.ledger.LedgerState;
-import winnow.door.session.ExpiryCutOff;
-import winnow.door.session.syntax.Statement;
+import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
+import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LifetimeCommand;
+import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.door.session.ExpiryCutOff;
+import winnow.door.session.Notice;
 import winnow.door.session.Sessions;
-import java.time.ZoneOffset;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
+import winnow.door.session.syntax.Statement;
+import winnow.query.engine.QueryEngine;
+
 /** Raises a table's floor in a session's transaction. */
 record Expiry(Sessions node, CatalogEdit edit) {
   /** Runs the statement, and tells the client what it does. */

@@ -1,19 +1,21 @@
 package winnow.door.session.definition;
 
-import winnow.base.row.WinnowException;
-import winnow.base.row.SqlState;
-import winnow.base.row.ObjectColumn;
-import winnow.base.value.ValueReader;
-import winnow.base.row.Type;
-import winnow.base.row.ColumnBuilder;
-import winnow.base.row.TableOption;
-import winnow.base.row.Interval;
-import java.time.temporal.ChronoUnit;
-import java.time.ZoneOffset;
-import java.time.Instant;
-import java.time.Duration;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Interval;
+import winnow.base.row.ObjectColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.TableOption;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.base.value.ValueReader;
+
 /** How long something is kept, as a table's option gives it. */
 record KeptTime(Interval interval) {
   private static final long STEPS = 50;

@@ -1,23 +1,24 @@
 package winnow.door.session.definition;
 
-import winnow.cluster.ledger.catalog.TableLifetime;
-import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Timeline;
-import winnow.cluster.time.AgreedTime;
-import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Restoration;
-import winnow.cluster.ledger.Catalog;
-import winnow.base.row.TableOption;
-import winnow.base.row.Table;
-import winnow.door.session.Sessions;
-import winnow.door.session.Session;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.row.Table;
+import winnow.base.row.TableOption;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.catalog.TableLifetime;
+import winnow.cluster.time.AgreedTime;
+import winnow.door.session.Session;
+import winnow.door.session.Sessions;
+
 /**
  * Has the leader apply the tables' retention as time passes, in transactions of its own. The clock
  * decides only when a change is proposed. The ledger checks it like any statement's.
@@ -71,7 +72,8 @@ public final class LifetimeRules {
 
   private void applyAll() {
     try {
-      long now = WinnowException.await(AgreedTime.ask(node.host(), node.ledger().state().cluster()));
+      long now =
+          WinnowException.await(AgreedTime.ask(node.host(), node.ledger().state().cluster()));
       for (Table table : now == Timeline.UNKNOWN_TIME ? List.<Table>of() : ruled) {
         try {
           expire(table, now);

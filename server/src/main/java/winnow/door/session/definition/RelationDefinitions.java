@@ -230,11 +230,14 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
   }
 
   String expire(Statement.Expire expire) {
-edit.relyOnRelation(expire.table());
-if (exists(expire.table(), false, expire.ifExists())) {new Expiry(node, edit).run(table(expire.table()), expire);}
-return "ALTER TABLE";}
+    edit.relyOnRelation(expire.table());
+    if (exists(expire.table(), false, expire.ifExists())) {
+      new Expiry(node, edit).run(table(expire.table()), expire);
+    }
+    return "ALTER TABLE";
+  }
 
-String addIndex(Statement.AddIndex add) {
+  String addIndex(Statement.AddIndex add) {
     boolean key = !add.key().isEmpty();
     edit.relyOnRelation(add.table());
     Table table = edit.catalog().tables().get(add.table());

@@ -1,7 +1,7 @@
 package winnow.door.session.definition;
 
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -54,18 +54,25 @@ final class TableOptionRules {
   private static String storedValue(Table table, TableOption option, String value) {
     return switch (option) {
       case VERSION_COLUMN, CANCEL_COLUMN -> position(table, option, value);
-      case RETENTION -> {KeptTime.parse(option, value); yield value;}
-case EXPIRE_AFTER_BACKUP -> onOrOff(option, value);
+      case RETENTION -> {
+        KeptTime.parse(option, value);
+        yield value;
+      }
+      case EXPIRE_AFTER_BACKUP -> onOrOff(option, value);
     };
   }
 
   private static String onOrOff(TableOption option, String value) {
-return switch (value.toLowerCase(Locale.ROOT)) {
-case "on", "true", "yes", "1" -> "on";
-case "off", "false", "no", "0" -> "off";
-default -> throw new WinnowException(SqlState.INVALID_PARAMETER, option.sqlName() + " must be on or off");};}
+    return switch (value.toLowerCase(Locale.ROOT)) {
+      case "on", "true", "yes", "1" -> "on";
+      case "off", "false", "no", "0" -> "off";
+      default ->
+          throw new WinnowException(
+              SqlState.INVALID_PARAMETER, option.sqlName() + " must be on or off");
+    };
+  }
 
-private static String position(Table table, TableOption option, String column) {
+  private static String position(Table table, TableOption option, String column) {
     int position = table.indexOf(column);
     if (position < 0) {
       throw new WinnowException(

@@ -214,13 +214,14 @@ final class RelationGrammar {
           name, ifExists, Map.of(), in.inParentheses(in::identifiers));
     }
     if (in.accept("expire")) {
-in.expect("before");
-boolean quoted = in.peek().sort() == Sort.STRING;
-String before = in.value();
-// Drivers that put values into the text write a time so.
-in.require(!quoted || !in.accept("::") || in.acceptAny("timestamptz", "timestamp", "date"));
-return new Statement.Expire(name, ifExists, before, quoted);}
-if (in.sees("add", "constraint") && in.peek(3).is("primary")) {
+      in.expect("before");
+      boolean quoted = in.peek().sort() == Sort.STRING;
+      String before = in.value();
+      // Drivers that put values into the text write a time so.
+      in.require(!quoted || !in.accept("::") || in.acceptAny("timestamptz", "timestamp", "date"));
+      return new Statement.Expire(name, ifExists, before, quoted);
+    }
+    if (in.sees("add", "constraint") && in.peek(3).is("primary")) {
       in.expect("add", "constraint");
       in.identifier();
       in.require(acceptKey());

@@ -98,9 +98,10 @@ public sealed interface Statement {
       implements Definition {}
 
   /** Its cut-off is a time if it is quoted, and otherwise a watermark. */
-record Expire(String table, boolean ifExists, String before, boolean quoted) implements Definition {}
+  record Expire(String table, boolean ifExists, String before, boolean quoted)
+      implements Definition {}
 
-record AddColumns(String table, boolean ifExists, List<NewColumn> columns)
+  record AddColumns(String table, boolean ifExists, List<NewColumn> columns)
       implements Definition {}
 
   /** ALTER TABLE ... SET or RESET, of options by lower-case name. */
