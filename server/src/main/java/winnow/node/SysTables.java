@@ -29,6 +29,7 @@ import winnow.cluster.ledger.Segments;
 import winnow.cluster.ledger.Volumes;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.Right;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.node.Health.Coverage;
 import winnow.query.sql.catalog.SystemTable;
@@ -48,7 +49,14 @@ final class SysTables {
       boolean archived) {}
 
   private record TableRow(
-      Table table, long namedSince, long watermark, long extents, long covered, long excluded) {}
+      Table table,
+      long namedSince,
+      long watermark,
+      long extents,
+      long covered,
+      long excluded,
+      RowFloor floor,
+      long forgotten) {}
 
   private record NodeRow(Member member, long extents, long rows, long keyRanges) {}
 
@@ -124,7 +132,10 @@ final class SysTables {
             .number("winners", t -> t.covered() - t.excluded())
             .number("excluded", TableRow::excluded)
             .number("extents", TableRow::extents)
-            .number("named_since", TableRow::namedSince),
+            .number("named_since", TableRow::namedSince)
+            .number("floor", t -> t.floor.seq())
+            .number("expired_rows", t -> t.floor.expired().rows())
+            .number("forgotten_rows", TableRow::forgotten),
         Listing.streaming("sys.extents", (state, _) -> extents(state, volumes))
             .number("id", ExtentRow::id)
             .relation("table_name", ExtentRow::table)
@@ -205,15 +216,22 @@ final class SysTables {
   }
 
   private static TableRow totals(LedgerState state, Table table, List<Extent> logs) {
-    Segments.Sums frozen = state.extents().sumsOf(table.id());
+    Segments.Sums frozen = state.extents().everOf(table.id());
+    Segments.Sums kept = state.extents().sumsOf(table.id());
+    RowFloor floor = state.catalog().floorOf(table.id());
     return new TableRow(
         table,
         PastNames.namedSince(state.catalog(), table.name()),
         state.watermark(),
-        frozen.segments() + logs.size(),
+        kept.segments() + logs.size(),
         frozen.rows()
+            - floor.expired().rows()
             + logs.stream().mapToLong(log -> log.seqs().rowsBelow(state.watermark())).sum(),
-        frozen.losers() + logs.stream().mapToLong(log -> log.losers().getCardinality()).sum());
+        frozen.losers()
+            + logs.stream().mapToLong(log -> log.losers().getCardinality()).sum()
+            - floor.expired().losers(),
+        floor,
+        frozen.rows() - kept.rows());
   }
 
   private static Stream<ExtentRow> extents(LedgerState state, Volumes volumes) {

@@ -112,6 +112,9 @@ public final class Promises implements Callable<Integer> {
   @Option(names = "--moments", description = "Also reads with winnow.fresh, and as of times.")
   boolean moments;
 
+  @Option(names = "--expiry", description = "Also expires rows, while their keys are resent.")
+  boolean expiry;
+
   @Option(
       names = "--files",
       description = "Also runs load, export and backup, and at last verify and restore.")
@@ -155,6 +158,7 @@ public final class Promises implements Callable<Integer> {
   private @Nullable FileCommands commands;
   private @Nullable KafkaFeed kafka;
   private @Nullable Transfers transfers;
+  private @Nullable ExpiringTable expiring;
   private @Nullable Truth truth;
   private final Findings findings = new Findings();
   private final String table = "promises_" + ThreadLocalRandom.current().nextInt(1_000_000_000);
@@ -227,6 +231,10 @@ public final class Promises implements Callable<Integer> {
     if (transactions) {
       transfers = new Transfers(history, endpoints, table);
       transfers.start(clients, more.split());
+    }
+    if (expiry) {
+      expiring = new ExpiringTable(history, endpoints, table, findings);
+      expiring.start(clients, new SplittableRandom(seed + 1));
     }
     if (moments) {
       clients.addMoments(more.split());
@@ -342,6 +350,9 @@ public final class Promises implements Callable<Integer> {
       safety.check(watermark, own);
       service.check(safety::lastSeq, own || healthy, findings);
       new Moments(history).check(safety::lastSeq, own, findings);
+      if (expiring != null) {
+        log(expiring.finish(client));
+      }
       if (transfers != null) {
         transfers.finish(client, findings);
       }

@@ -24,8 +24,10 @@ class ShortPromiseCheckTest {
                 "--rate=3000",
                 "--hold=3",
                 "--seed=1",
+                "--expiry",
+                "--set=expiry.graceMillis=2000",
                 "--aim=LEADER,FREEZE",
-                "--faults=ISOLATE,RESTORE,POWER_LOSS_ALL,FLIP_BITS",
+                "--faults=ISOLATE,RESTORE,POWER_LOSS_ALL,FLIP_BITS,LOSE_INDEX",
                 "--dir=" + dir);
 
     assertThat(exitCode).isZero();

@@ -103,10 +103,10 @@ class ExpiryTest {
     fill(settings);
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
     awaitStubs(8);
-    assertThat(Folders.bytes(folder.resolve("segments"))).isPositive().isLessThan(3100 * 4);
+    assertThat(Folders.bytes(folder.resolve("node-0/segments"))).isPositive().isLessThan(3100 * 4);
     stop();
-    assertThat(folder.resolve("keys")).isNotEmptyDirectory();
-    Folders.delete(folder.resolve("keys"));
+    assertThat(folder.resolve("node-0/keys")).isNotEmptyDirectory();
+    Folders.delete(folder.resolve("node-0/keys"));
 
     start(settings);
     insert(1, 3001, 5);

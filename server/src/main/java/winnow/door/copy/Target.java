@@ -194,7 +194,8 @@ public final class Target {
     for (int position = 0; position < inKey.length; position++) {
       Column column = rows.column(position);
       Field field = table.fields().get(position);
-      int firstNull = field.notNull() || inKey[position] ? firstNull(column, from) : -1;
+      // Of a row that had expired, a backup has only the key.
+      int firstNull = (field.notNull() && !saved) || inKey[position] ? firstNull(column, from) : -1;
       if (firstNull >= 0) {
         String message =
             "null value in column \"%s\" of relation \"%s\" violates not-null constraint"

@@ -77,9 +77,9 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException, IOException {
     VerifyPlan.Share shares = VerifyPlan.Share.parse(share);
-    VerifyPlan plan;
+    boolean agree = true;
     try (BackupCrew crew = new BackupCrew(endpoint::connect, endpoint::connect, SLICES_AT_ONCE)) {
-      plan = resumed(crew, crew.ask(open -> VerifyPlan.of(open, tables, shares)));
+      VerifyPlan plan = resumed(crew, crew.ask(open -> VerifyPlan.of(open, tables, shares)));
       List<Task> all =
           plan.tables().stream()
               .flatMap(table -> table.slices().stream().map(s -> new Task(s, table.watermark())))
@@ -89,10 +89,9 @@ final class VerifyCommand implements Callable<Integer> {
           (open, task) -> audit(plan, open, task),
           new Progress(spec.commandLine().getErr()),
           () -> found.values().stream().mapToLong(Finding::rows).sum());
-    }
-    boolean agree = true;
-    for (Subject table : plan.tables()) {
-      agree &= report(plan, table, spec.commandLine().getOut());
+      for (Subject table : plan.tables()) {
+        agree &= report(crew, plan, table, spec.commandLine().getOut());
+      }
     }
     if (resume != null) {
       Files.deleteIfExists(resume);
@@ -139,10 +138,13 @@ final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private boolean report(VerifyPlan plan, Subject table, PrintWriter out) {
+  private boolean report(BackupCrew crew, VerifyPlan plan, Subject table, PrintWriter out)
+      throws IOException, SQLException {
     Finding all = table.slices().stream().map(found::get).reduce(Finding.NONE, Finding::plus);
     List<String> faults = new ArrayList<>(all.examples());
-    if (plan.isWhole() && all.rows() != table.rawRows()) {
+    if (plan.isWhole()
+        && all.rows() != table.rawRows()
+        && !crew.ask(open -> table.addsUp(open, all.rows()))) {
       faults.add("the ledger numbered %,d rows".formatted(table.rawRows()));
     }
     if (all.served() != all.keys()) {

@@ -42,22 +42,32 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
     /** Whether a table that now has this name still has the key and the rows that were planned. */
     private boolean isStill(Subject now, Statement statement) throws SQLException {
       if (!now.slices.getFirst().key().equals(slices.getFirst().key())
-          || namedSince(statement.getConnection()) > watermark) {
+          || listed(statement.getConnection(), name, "named_since", Long.MAX_VALUE) > watermark) {
         return false;
       }
       statement.execute("SET winnow.as_of = " + watermark);
       try (ResultSet count =
           statement.executeQuery("SELECT count(*) FROM keys." + Identifiers.quote(name))) {
-        return count.next() && count.getLong(1) == rawRows;
+        return count.next() && addsUp(statement.getConnection(), count.getLong(1));
       }
     }
 
-    private long namedSince(Connection open) throws SQLException {
-      try (PreparedStatement ask =
-          open.prepareStatement("SELECT named_since FROM sys.tables WHERE name = ?")) {
+    /** Whether these are all its rows, but for any whose stubs have been removed by now. */
+    boolean addsUp(Connection open, long rows) throws SQLException {
+      return rows == rawRows
+          || (rows < rawRows && rows >= rawRows - listed(open, name, "forgotten_rows", 0));
+    }
+
+    /** A column of sys.tables, as it is today. */
+    static long listed(Connection open, String name, String column, long ifDropped)
+        throws SQLException {
+      try (Statement catchUp = open.createStatement();
+          PreparedStatement ask =
+              open.prepareStatement("SELECT " + column + " FROM sys.tables WHERE name = ?")) {
+        catchUp.execute("SELECT watermark()");
         ask.setString(1, name);
         ResultSet row = ask.executeQuery();
-        return row.next() ? row.getLong(1) : Long.MAX_VALUE;
+        return row.next() ? row.getLong(1) : ifDropped;
       }
     }
   }

@@ -1,7 +1,6 @@
 package winnow.tools.cli;
 
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -52,19 +51,9 @@ record VerifySlice(String table, List<String> key, int from, int to) {
       statement.execute("SET winnow.as_of = " + watermark);
       statement.execute("SET winnow.cache = off");
       String name = Identifiers.quote(table);
-      return audit(statement, "keys." + name, "public." + name, floor(open));
-    }
-  }
-
-  /** Today's, since rows may have expired after the audit's watermark. */
-  private long floor(Connection open) throws SQLException {
-    try (Statement catchUp = open.createStatement();
-        PreparedStatement ask =
-            open.prepareStatement("SELECT floor FROM sys.tables WHERE name = ?")) {
-      catchUp.execute("SELECT watermark()");
-      ask.setString(1, table);
-      ResultSet row = ask.executeQuery();
-      return row.next() ? row.getLong(1) : 0;
+      // Rows may have expired since the audit's watermark.
+      long floor = VerifyPlan.Subject.listed(open, table, "floor", 0);
+      return audit(statement, "keys." + name, "public." + name, floor);
     }
   }
 
@@ -74,7 +63,17 @@ record VerifySlice(String table, List<String> key, int from, int to) {
    */
   Finding audit(Statement statement, String raw, String winners, long floor) throws SQLException {
     String keys = key.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
-    String source = " FROM " + raw + filter() + " GROUP BY " + keys + ") AS per_key";
+    // An expired loser can outlast the stub of its winner, once their period is closed.
+    String isWrong =
+        floor == 0 ? WRONG : "(" + WRONG + ") AND (shown > 0 OR last >= " + floor + ")";
+    String source =
+        (floor == 0 ? "" : ", max(_seq) AS last")
+            + " FROM "
+            + raw
+            + filter()
+            + " GROUP BY "
+            + keys
+            + ") AS per_key";
     String unexpired =
         floor == 0 ? "" : (filter().isEmpty() ? " WHERE" : " AND") + " _seq >= " + floor;
     long served = numbers(statement, "SELECT count(*) FROM " + winners + filter() + unexpired)[0];
@@ -82,7 +81,7 @@ record VerifySlice(String table, List<String> key, int from, int to) {
         numbers(
             statement,
             "SELECT sum(sent), count(*), count(*) FILTER (WHERE "
-                + WRONG
+                + isWrong
                 + "), count(*) FILTER (WHERE lowest < %s) FROM (SELECT ".formatted(2 * floor)
                 + OF_KEY
                 + source);
@@ -95,7 +94,7 @@ record VerifySlice(String table, List<String> key, int from, int to) {
               "SELECT * FROM ("
                   + named
                   + " WHERE "
-                  + WRONG
+                  + isWrong
                   + " ORDER BY lowest LIMIT "
                   + EXAMPLES)) {
         while (wrong.next()) {

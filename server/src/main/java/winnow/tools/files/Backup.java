@@ -15,10 +15,13 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Presence;
 import winnow.base.row.Table;
@@ -90,7 +93,10 @@ public final class Backup {
     BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
     BackupManifest earlier = runs.begin(cut);
     extend(earlier, cut.catalog(), BackupPlan.missing(crew, earlier, counted));
-    BackupManifest finished = withParts(earlier).finished(cut, times(earlier, cut));
+    BackupCut saved =
+        counted.having(
+            table -> sum(table, Part::rows), table -> sum(table, p -> p.rows() - p.winners()));
+    BackupManifest finished = withParts(earlier).finished(saved, times(earlier, cut));
     // The retries may have outlasted a restart of all nodes from older copies.
     runs.requireHistory(cut, cut().cut());
     runs.finish(finished);
@@ -100,7 +106,7 @@ public final class Backup {
     out.printf(
         "%,d rows added, from watermark %s to %s%n",
         rows.get(), earlier.watermark(), cut.watermark());
-    reportExpired(finished, cut);
+    reportExpired(counted);
     if (lostPages > 0) {
       out.printf(
           "Pages of old times that no node has: %,d. A restored cluster refuses those times.%n",
@@ -112,16 +118,21 @@ public final class Backup {
     out.flush();
   }
 
-  private void reportExpired(BackupManifest finished, BackupCut cut) {
-    for (Table table : cut.tables()) {
+  private long sum(long table, ToLongFunction<Part> value) {
+    return parts.stream().filter(part -> part.table() == table).mapToLong(value).sum();
+  }
+
+  private void reportExpired(CountedCut counted) {
+    Map<Long, Long> whole =
+        parts.stream()
+            .filter(part -> !part.keysOnly())
+            .collect(Collectors.groupingBy(Part::table, Collectors.summingLong(Part::rows)));
+    for (Table table : counted.cut().tables()) {
       long missed =
-          finished.parts().stream()
-              .filter(part -> part.keysOnly() && part.table() == table.id())
-              .mapToLong(Part::rows)
-              .sum();
+          counted.rows().getOrDefault(table.id(), 0L) - whole.getOrDefault(table.id(), 0L);
       if (missed > 0) {
         out.printf(
-            "Warning: %,d rows of %s expired before this folder had them. It has only their keys.%n",
+            "Warning: %,d rows of %s expired before this folder had them. It has at most their keys.%n",
             missed, table.name());
       }
     }

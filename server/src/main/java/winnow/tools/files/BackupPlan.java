@@ -56,7 +56,7 @@ final class BackupPlan {
     List<Span> parts = new ArrayList<>();
     counted.forEach((hole, buckets) -> parts.addAll(merge(hole, buckets, rowsPerPart)));
     parts.sort(Comparator.comparingLong(Span::from));
-    requireAllRows(have, parts, ledger);
+    requireAllRows(have, parts, ledger, catalog);
     return parts;
   }
 
@@ -66,14 +66,15 @@ final class BackupPlan {
     return List.of(new Span(table, from, middle, 0, 0), new Span(table, middle, to, 0, 0));
   }
 
-  private static void requireAllRows(BackupManifest have, List<Span> planned, CountedCut ledger) {
+  private static void requireAllRows(
+      BackupManifest have, List<Span> planned, CountedCut ledger, Catalog catalog) {
     Map<Long, Long> rows = new HashMap<>();
     have.parts().forEach(part -> rows.merge(part.table(), part.rows(), Long::sum));
     planned.forEach(span -> rows.merge(span.table.id(), span.rows, Long::sum));
     for (Table table : ledger.cut().tables()) {
-      Long found = rows.getOrDefault(table.id(), 0L);
-      Long numbered = ledger.rows().get(table.id());
-      if (!found.equals(numbered)) {
+      long found = rows.getOrDefault(table.id(), 0L);
+      long numbered = ledger.rows().getOrDefault(table.id(), 0L);
+      if (found > numbered || found < ledger.leastRows(table.id(), catalog.floorOf(table.id()))) {
         throw Problems.of(
             "the backup would have %,d rows of table %s, but the ledger numbered %,d"
                 .formatted(found, table.name(), numbered),

@@ -85,6 +85,10 @@ public record RowFloor(
         freedTimes);
   }
 
+  public RowFloor with(Expired counted) {
+    return new RowFloor(steps, counted, freed, freedTimes);
+  }
+
   /** The number is that of one of its steps. */
   public RowFloor freedTo(long seq, @Nullable TimeSpan times) {
     return new RowFloor(

@@ -30,6 +30,11 @@ public record TableLifetime(RowFloor floor, long backedUp, ClosedPeriod closed) 
     return closed.passedBy(floor.freed());
   }
 
+  /** Whether some of the stubs below its floor may be gone, or may go. */
+  public boolean mayLoseStubs() {
+    return floor.seq() > 0 && !closed.closings().isEmpty();
+  }
+
   public TableLifetime backedUpTo(long watermark) {
     return new TableLifetime(floor, Math.max(backedUp, watermark), closed);
   }

@@ -35,6 +35,19 @@ public record BackupCut(
     List<CatalogItem> items) {
   public static final Envelope<BackupCut> FORMAT = new Envelope<>("backup cut", 2, BackupCut.class);
 
+  BackupCut with(List<CatalogItem> others) {
+    return new BackupCut(
+        cluster,
+        watermark,
+        tables,
+        properties,
+        hasPasswords,
+        subscriptions,
+        stampPages,
+        laterStamps,
+        others);
+  }
+
   public Catalog catalog() {
     return OldCatalog.converted(
         new Catalog(

@@ -3,12 +3,14 @@ package winnow.door.session.backup;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Field;
+import winnow.base.row.LongColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
@@ -22,6 +24,7 @@ import winnow.cluster.ledger.LockCommand;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.catalog.ObjectSet;
 import winnow.cluster.ledger.catalog.Right;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.cluster.ledger.old.OldCatalog;
 import winnow.door.copy.CopyWriter;
@@ -75,7 +78,8 @@ final class BackupReads {
             state.timeline().pages(),
             new SavedStamps(state.timeline().recent()),
             allowed.objects().withSubscriptions(ObjectSet.of(List.of())).items()),
-        numberedRows(state, tables));
+        numberedRows(state, tables),
+        losersOfClosed(state, tables));
   }
 
   private static Catalog withoutPasswords(Catalog catalog) {
@@ -84,9 +88,32 @@ final class BackupReads {
     return catalog.with(catalog.objects().withRoles(ObjectSet.of(roles)));
   }
 
+  private Map<Long, Long> losersOfClosed(LedgerState cut, List<Table> tables) {
+    Map<Long, Long> losers = new TreeMap<>();
+    for (Table table : tables) {
+      if (cut.catalog().objects().lifetimeOf(table.id()).mayLoseStubs()) {
+        RowFloor floor = cut.catalog().floorOf(table.id());
+        LedgerState state = node.ledger().state();
+        try (Batches count =
+            read(
+                state,
+                "excluded",
+                table(state, table.id(), table.name()),
+                "count(*)",
+                floor.seq(),
+                cut.order().numbered(),
+                "")) {
+          long shown = ((LongColumn) Objects.requireNonNull(count.next()).column(0)).values()[0];
+          losers.put(table.id(), floor.expired().losers() + shown);
+        }
+      }
+    }
+    return losers;
+  }
+
   private static Map<Long, Long> numberedRows(LedgerState state, List<Table> tables) {
     Map<Long, Long> rows = new TreeMap<>();
-    tables.forEach(table -> rows.put(table.id(), state.extents().sumsOf(table.id()).rows()));
+    tables.forEach(table -> rows.put(table.id(), state.extents().everOf(table.id()).rows()));
     for (Extent log : state.extents().unfrozen().values()) {
       rows.computeIfPresent(log.table(), (_, others) -> others + log.rows());
     }

@@ -15,6 +15,7 @@ import winnow.base.row.LongColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.door.copy.CopyWriter;
 import winnow.door.copy.RowFormat;
 
@@ -68,8 +69,10 @@ public final class PartPacker implements Batches {
     }
     rowsToCome -= seqs.rows();
     if (ended && rowsToCome != 0) {
+      // Stubs may have been removed since the count.
+
       throw new WinnowException(
-          SqlState.WRONG_STATE,
+          rowsToCome > 0 ? RowFloor.EXPIRED : SqlState.WRONG_STATE,
           "the table's rows are not those that were counted",
           "Run it again.");
     }
