@@ -108,7 +108,7 @@ final class CatalogTables {
                         RelationOids.of(view),
                         "public",
                         view.name(),
-                        "v",
+                        view.materialized() ? "m" : "v",
                         view.fields(),
                         List.of())));
   }

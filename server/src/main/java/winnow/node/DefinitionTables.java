@@ -3,16 +3,20 @@ package winnow.node;
 import static winnow.query.sql.catalog.RelationOids.id;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import winnow.base.host.Network;
 import winnow.base.row.Field;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.View;
 import winnow.door.session.role.Access;
+import winnow.query.engine.kept.GroupKeepers;
+import winnow.query.engine.kept.GroupMessages;
 import winnow.query.sql.Schemas;
 import winnow.query.sql.ViewText;
 import winnow.query.sql.catalog.SystemTable;
@@ -28,6 +32,8 @@ final class DefinitionTables {
   record ShownView(View view, String definition) {}
 
   private record ViewRead(View view, String relation) {}
+
+  private record NamedCopy(String name, GroupMessages.ViewCopy copy) {}
 
   private DefinitionTables() {}
 
@@ -55,6 +61,26 @@ final class DefinitionTables {
             .text("statement", ChangeLog.Line::statement));
   }
 
+  /** What the keepers of each materialized view have of it. */
+  static SystemTable viewCopies(Network network) {
+    return Listing.streaming(
+            "sys.materialized_views",
+            (state, _) ->
+                GroupKeepers.measure(network, state)
+                    .map(
+                        copy ->
+                            new NamedCopy(
+                                Objects.requireNonNull(state.catalog().views().get(copy.view()))
+                                    .name(),
+                                copy)))
+        .relation("name", NamedCopy::name)
+        .number("node", named -> named.copy.node())
+        .number("watermark", named -> named.copy.watermark())
+        .number("stored_rows", named -> named.copy.storedRows())
+        .number("bytes", named -> named.copy.bytes())
+        .text("error", named -> named.copy.error());
+  }
+
   private static SystemTable privileges(
       String name, Function<Catalog, Stream<Access.Granted>> rows) {
     return Listing.streaming("sys." + name, (state, _) -> rows.apply(state.catalog()))
@@ -68,7 +94,8 @@ final class DefinitionTables {
     return withNumber
         .apply(Listing.streaming(qualifiedName, DefinitionTables::shown))
         .relation("name", shown -> shown.view.name())
-        .text("definition", ShownView::definition);
+        .text("definition", ShownView::definition)
+        .flag("materialized", shown -> shown.view.materialized());
   }
 
   private static Stream<ShownView> shown(LedgerState state, Schemas whole) {

@@ -30,7 +30,7 @@ final class Listing<T> implements SystemTable {
   private static final Set<String> DEFINITIONS =
       Identifiers.words(
           "tables extents columns roles views view_columns view_reads grants privileges changes subscriptions meters coverage"
-              + " _tables _views _classes _attributes");
+              + " materialized_views _tables _views _classes _attributes");
 
   /** What an item takes until its row is made, beside the texts that the catalog holds anyway. */
   private static final int ITEM_BYTES = 64;

@@ -26,6 +26,7 @@ import winnow.lab.peers.Shapes;
       HeavyBench.class,
       LookupsBench.class,
       HerdBench.class,
+      PositionsBench.class,
       Overload.class,
       WaysBench.class,
       Peers.class,

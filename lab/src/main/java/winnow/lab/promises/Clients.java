@@ -95,6 +95,19 @@ final class Clients implements AutoCloseable {
     }
   }
 
+  /** Adds a client to each station that reads materialized views. */
+  void addViewReads(ViewReads views, SplittableRandom random) {
+    for (int station = 0; station < stations; station++) {
+      start(
+          station,
+          random.split(),
+          (reader, own) -> {
+            views.read(reader, own);
+            return own.nextInt(4 * restMillis);
+          });
+    }
+  }
+
   /** Work that finds its own way into the cluster, and records its own failures. */
   interface Turn {
     void take(Writer writer, SplittableRandom random) throws IOException;

@@ -33,6 +33,8 @@ public enum HeapShare {
   PLAN_CACHE(1),
   /** Aggregates of frozen segments. */
   AGGREGATE_CACHE(2),
+  /** The indexes of the files of materialized views. */
+  KEPT_GROUPS(1),
   /** The footers and column indexes of segments that stay open between their uses. */
   OPEN_SEGMENTS(2),
   /** Summaries of unfrozen extents. */

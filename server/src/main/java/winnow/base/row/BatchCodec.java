@@ -21,16 +21,21 @@ public final class BatchCodec {
   private BatchCodec() {}
 
   public static byte[] encode(Batch batch) {
+    return encode(batch, 0, batch.rows());
+  }
+
+  /** Encodes only rows {@code [from, to)}. */
+  public static byte[] encode(Batch batch, int from, int to) {
     List<ColumnEncoder> encoders = new ArrayList<>(batch.columns().size());
     int start = HEADER_BYTES + Integer.BYTES * batch.columns().size();
     int size = start;
     for (Column column : batch.columns()) {
-      encoders.add(ColumnEncoder.of(column, 0, batch.rows()));
+      encoders.add(ColumnEncoder.of(column, from, to));
       size = Math.addExact(size, encoders.getLast().sizeBytes());
     }
     Effort.copying(size);
     byte[] bytes = new byte[size];
-    LittleEndian.putInt(bytes, 0, batch.rows());
+    LittleEndian.putInt(bytes, 0, to - from);
     LittleEndian.putInt(bytes, Integer.BYTES, encoders.size());
     for (int i = 0; i < encoders.size(); i++) {
       LittleEndian.putInt(bytes, HEADER_BYTES + Integer.BYTES * i, start);
@@ -45,8 +50,13 @@ public final class BatchCodec {
 
   /** Decodes the batch that starts at {@code at}. The result shares nothing with the bytes. */
   public static Batch decode(byte[] bytes, int at) {
+    return decode(bytes, at, 0, rows(bytes, at));
+  }
+
+  /** Decodes only rows {@code [from, to)}. */
+  public static Batch decode(byte[] bytes, int at, int from, int to) {
     int columns = LittleEndian.getInt(bytes, at + Integer.BYTES);
-    return decode(bytes, at, IntStream.range(0, columns).toArray(), 0, rows(bytes, at));
+    return decode(bytes, at, IntStream.range(0, columns).toArray(), from, to);
   }
 
   /** Decodes only rows {@code [from, to)} of the chosen columns. */
@@ -59,7 +69,7 @@ public final class BatchCodec {
     return new Batch(to - from, decoded);
   }
 
-  private static int rows(byte[] bytes, int at) {
+  public static int rows(byte[] bytes, int at) {
     return LittleEndian.getInt(bytes, at);
   }
 }

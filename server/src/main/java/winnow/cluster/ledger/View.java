@@ -16,6 +16,7 @@ import winnow.cluster.ledger.catalog.Revision;
  * @param sql as it was written
  * @param reads the tables and views that it names, by the name that {@code sql} has for them
  * @param zone that of its constant times; null if a release before 0.5.0 made it
+ * @param materialized whether its groups are kept. Its query is then never replaced.
  */
 public record View(
     long id,
@@ -24,7 +25,8 @@ public record View(
     String sql,
     List<Field> fields,
     Map<String, Source> reads,
-    @Nullable String zone)
+    @Nullable String zone,
+    boolean materialized)
     implements CatalogObject {
   /**
    * A table or view that it reads, under whatever name.
@@ -47,13 +49,14 @@ public record View(
   }
 
   View as(String newName, Revision changed) {
-    return new View(id, newName, changed, sql, fields, reads, zone);
+    return new View(id, newName, changed, sql, fields, reads, zone, materialized);
   }
 
   /** See {@link CatalogItem#withIds}. */
   public View withIds(LongUnaryOperator newId) {
     Map<String, Source> moved = new TreeMap<>(reads);
     moved.replaceAll((_, source) -> new Source(newId.applyAsLong(source.id), source.columns));
-    return new View(newId.applyAsLong(id), name, revision.restored(), sql, fields, moved, zone);
+    return new View(
+        newId.applyAsLong(id), name, revision.restored(), sql, fields, moved, zone, materialized);
   }
 }

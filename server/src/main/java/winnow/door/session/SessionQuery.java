@@ -185,17 +185,17 @@ public final class SessionQuery {
                     access::shown,
                     mayMove == null || variables.asOf() != null || state != real
                         ? null
-                        : later -> mayMove.getAsBoolean() && move(real, later)));
+                        : (later, to) -> mayMove.getAsBoolean() && move(real, later, to)));
     return outsider && plan.viewsMayFail() ? new ValuelessErrors(rows) : rows;
   }
 
   /** The plan and the rights hold only for the catalog that they were checked against. */
-  private boolean move(LedgerState from, LedgerState later) {
+  private boolean move(LedgerState from, LedgerState later, long watermark) {
     if (later.catalog().version() != from.catalog().version()) {
       return false;
     }
     session.transaction().unpin();
-    session.transaction().pin(later.watermark());
+    session.transaction().pin(watermark);
     return true;
   }
 

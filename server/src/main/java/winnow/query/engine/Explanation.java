@@ -23,14 +23,14 @@ final class Explanation {
 
   static Batches ofPlan(Query query, Plan plan) {
     return asRows(
-        describe(query, new PlanSplitter(query, false).split(query.execution().bind(plan))));
+        describe(query, new PlanSplitter(query, false).split(KeptPlans.bind(query, plan, false))));
   }
 
   static Batches ofRun(Query query, Plan plan) {
     query.analyze();
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     long compiledMillis = compiler.getTotalCompilationTime();
-    Plan local = new PlanSplitter(query, true).split(query.bound(plan));
+    Plan local = new PlanSplitter(query, true).split(KeptPlans.bind(query, plan, true));
     long rows = 0;
     try (Batches result = query.run(local)) {
       for (Batch batch = result.next(); batch != null; batch = result.next()) {
@@ -79,6 +79,10 @@ final class Explanation {
                   + (keys == null ? "" : ", through the key index (keys: " + keys.size() + ")"));
           PlanText.lines(remote.fragment().plan()).forEach(line -> lines.add("  " + line));
           addCosts(remote, lines);
+        }
+        case KeptRows kept -> {
+          lines.add(input + kept.source());
+          PlanText.lines(kept.asked().page()).forEach(line -> lines.add("  " + line));
         }
         case OneRow row ->
             lines.add(

@@ -52,7 +52,7 @@ final class KeySearch {
     return KeyEncoding.encode(combinations(choices, strides, (int) keys));
   }
 
-  private static @Nullable Column fewestValues(Pushdown pushdown, int column) {
+  static @Nullable Column fewestValues(Pushdown pushdown, int column) {
     Column fewest = null;
     for (Condition condition : pushdown.conditions()) {
       Column values = condition.column() == column ? valuesOf(condition) : null;

@@ -29,6 +29,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.time.Stamps;
 import winnow.door.session.Prepared;
+import winnow.query.engine.kept.ViewLayouts;
 import winnow.query.exchange.Exchanges;
 import winnow.query.exec.PlanCaches;
 import winnow.query.exec.PlanWeight;
@@ -69,6 +70,8 @@ public final class Queries implements QueryEngine {
       KeyLookup keys,
       Shuffling shuffling,
       AggregateCache aggregates,
+      ViewLayouts views,
+      MemoryPool firstPages,
       TopGroups.Hints hints,
       ReadCosts costs,
       EqualQueries equalQueries,
@@ -154,6 +157,8 @@ public final class Queries implements QueryEngine {
             keys,
             new Shuffling(host, exchanges),
             new AggregateCache(host, ledger.self(), cacheBytes),
+            new ViewLayouts(ledger),
+            new MemoryPool(HeapShare.READ_PAGES.of(host)),
             new TopGroups.Hints(host),
             new ReadCosts(),
             new EqualQueries(workspace),
@@ -164,6 +169,7 @@ public final class Queries implements QueryEngine {
                 .collect(
                     Collectors.toMap(
                         table -> table.schema() + "." + table.name(), table -> table)));
+    GroupServer.start(host, shared);
     return new Queries(shared, exchanges, ledger, PlanCaches.bytesForPlans(host));
   }
 

@@ -34,7 +34,7 @@ final class Query {
   private static final long SMALL_BATCH_BYTES = 1 << 20;
 
   private final Queries.Shared shared;
-  private final QueryEngine.Context context;
+  private QueryEngine.Context context;
   private final Bindings bindings;
   private final Schemas schemas;
   private final Execution execution;
@@ -85,6 +85,23 @@ final class Query {
     return context.watermark();
   }
 
+  boolean mayMove() {
+    return context.move() != null;
+  }
+
+  /**
+   * Goes on to a later watermark, before anything is read, and says whether the session allowed
+   * that.
+   */
+  boolean moveTo(long later) {
+    context = context.movedTo(KeptRows.stateAt(shared.ledger(), later), later);
+    return watermark() == later;
+  }
+
+  QueryEngine.Context context() {
+    return context;
+  }
+
   String zone() {
     return bindings.zone();
   }
@@ -108,7 +125,7 @@ final class Query {
 
   /** The rows of a planner's plan. */
   Batches rows(Plan plan) {
-    Plan local = new PlanSplitter(this, true).split(bound(plan));
+    Plan local = new PlanSplitter(this, true).split(KeptPlans.bind(this, plan, true));
     resultScan = scanBehind(local);
     return run(local);
   }
@@ -268,6 +285,13 @@ final class Query {
     };
   }
 
+  /** Does all of its work at once, and frees everything. */
+  <T> T once(Supplier<T> work) {
+    try (Batches _ = yielding(() -> Batches.of(List.of()))) {
+      return task.get(work);
+    }
+  }
+
   /** A batch, and the room that its widest row needs while it is written for the client. */
   private static long outputBytes(Batch batch) {
     long bytes = Vectors.heapBytes(batch);
@@ -278,6 +302,8 @@ final class Query {
 
   private Batches open(Plan.Leaf leaf) {
     return switch (leaf) {
+      case Plan.Input input when inputs.get(input.id()) instanceof KeptRows kept ->
+          kept.fromStart();
       case Plan.Input input -> inputs.get(input.id());
       case Plan.SystemScan scan -> systemRows().open(scan);
       case Plan.Scan _ -> throw new IllegalStateException("a scan was left on the coordinator");

@@ -4,7 +4,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapShare;
@@ -82,8 +82,8 @@ public interface QueryEngine {
    * @param statementMicros the value of {@code statement_timestamp()}
    * @param settings the session's, by lower-case name, with {@code current_user}
    * @param shown gives the part of the catalog that listings may show to this user
-   * @param move is asked before the first row whether the query may read at a later state's
-   *     watermark instead, and the query then does. Null if its watermark is fixed.
+   * @param move is asked before the first row whether the query may read at a later watermark,
+   *     which a state has reached, and the query then does. Null if its watermark is fixed.
    */
   record Context(
       LedgerState state,
@@ -93,7 +93,7 @@ public interface QueryEngine {
       long statementMicros,
       Map<String, String> settings,
       UnaryOperator<Catalog> shown,
-      @Nullable Predicate<LedgerState> move) {
+      @Nullable BiPredicate<LedgerState, Long> move) {
     public Context(
         LedgerState state,
         long watermark,
@@ -110,9 +110,13 @@ public interface QueryEngine {
 
     /** The same at a later state's watermark, or this if it has to stay. */
     Context movedTo(LedgerState later) {
-      return later.watermark() > watermark && move != null && move.test(later)
-          ? new Context(
-              later, later.watermark(), zone, nowMicros, statementMicros, settings, shown, move)
+      return movedTo(later, later.watermark());
+    }
+
+    /** The same for any watermark that the state has reached. */
+    Context movedTo(LedgerState later, long to) {
+      return to > watermark && move != null && move.test(later, to)
+          ? new Context(later, to, zone, nowMicros, statementMicros, settings, shown, move)
           : this;
     }
   }

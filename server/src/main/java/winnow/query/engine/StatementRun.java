@@ -90,6 +90,8 @@ final class StatementRun implements Batches {
         return rows.next();
       } catch (Ticket.MustWait _) {
         rows = Batches.of(List.of());
+      } finally {
+        context = query.context();
       }
       ticket.awaitRestart();
       context = context.movedTo(shared.ledger().state());
@@ -144,9 +146,7 @@ final class StatementRun implements Batches {
 
   /** False unless this statement could have read at the answer's watermark alone. */
   private boolean take(EqualQueries.Ending.Answer answer) {
-    if (answer.watermark() == answer.state().watermark()) {
-      context = context.movedTo(answer.state());
-    }
+    context = context.movedTo(answer.state(), answer.watermark());
     if (answer.watermark() != context.watermark()) {
       return false;
     }

@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.row.Batch;
-import winnow.base.row.DictColumn;
 import winnow.query.exec.PlanWeight;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 
 /** What plans made at some watermarks, in one node's memory. Safe from any thread. */
@@ -31,15 +31,7 @@ final class Versions {
     /** A dictionary is not in a batch's size, and may be far larger, so none is kept. */
     static Version at(long watermark, List<Batch> rows, @Nullable LeftOutGroups leftOut) {
       return new Version(
-          watermark, watermark, rows.stream().map(Version::withoutDictionaries).toList(), leftOut);
-    }
-
-    private static Batch withoutDictionaries(Batch batch) {
-      return new Batch(
-          batch.rows(),
-          batch.columns().stream()
-              .map(each -> each instanceof DictColumn ? DictColumn.plain(each) : each)
-              .toList());
+          watermark, watermark, rows.stream().map(Vectors::withoutDictionaries).toList(), leftOut);
     }
 
     /** The same, now that no row up to a later watermark has changed it. */

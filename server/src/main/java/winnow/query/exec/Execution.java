@@ -8,12 +8,14 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exec.aggregate.AnyOrder;
 import winnow.query.exec.aggregate.Distincts;
+import winnow.query.exec.aggregate.GroupStates;
 import winnow.query.exec.function.CallContext;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.function.Conjunction;
 import winnow.query.exec.function.Constants;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.KeyTable;
+import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -136,6 +138,11 @@ public final class Execution implements AutoCloseable {
   public Aggregation aggregationOfMany(Plan.Aggregate aggregate) {
     return new HashAggregation(
         aggregate, KeyTable.ofMany(Expr.types(aggregate.keys())), compiler, scratch, 0);
+  }
+
+  /** The states of some calls, for groups that the caller numbers. */
+  public GroupStates states(List<AggregateCall> calls) {
+    return GroupStates.of(calls, compiler);
   }
 
   /** Frees what was kept for running the plans so far on more buckets. */

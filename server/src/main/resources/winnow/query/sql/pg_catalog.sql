@@ -118,7 +118,12 @@ FROM pg_catalog._tables;
 
 CREATE VIEW pg_catalog.pg_views AS
 SELECT 'public' AS schemaname, name AS viewname, 'winnow' AS viewowner, definition || ';' AS definition
-FROM sys.views;
+FROM sys.views WHERE NOT materialized;
+
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT 'public' AS schemaname, name AS matviewname, 'winnow' AS matviewowner, NULL AS tablespace,
+  false AS hasindexes, true AS ispopulated, definition || ';' AS definition
+FROM sys.views WHERE materialized;
 
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT * FROM (VALUES

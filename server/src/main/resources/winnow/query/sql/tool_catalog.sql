@@ -63,8 +63,6 @@ CREATE TABLE pg_catalog.pg_init_privs (objoid oid, classoid oid, objsubid int, p
 CREATE TABLE pg_catalog.pg_language (oid oid, lanname text, lanowner oid, lanispl bool, lanpltrusted bool,
   lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl text);
 CREATE TABLE pg_catalog.pg_largeobject_metadata (oid oid, lomowner oid, lomacl text);
-CREATE TABLE pg_catalog.pg_matviews (schemaname text, matviewname text, matviewowner text, tablespace text,
-  hasindexes bool, ispopulated bool, definition text);
 CREATE TABLE pg_catalog.pg_opclass (oid oid, opcmethod oid, opcname text, opcnamespace oid, opcowner oid,
   opcdefault bool);
 CREATE TABLE pg_catalog.pg_operator (oid oid, oprname text, oprnamespace oid, oprowner oid, oprkind text,

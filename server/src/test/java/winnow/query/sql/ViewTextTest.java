@@ -33,7 +33,8 @@ class ViewTextTest {
   void itIsShownAsWrittenAndRefusedIfAZoneMatters(String written, boolean matters) {
     List<Field> fields = List.of(new Field("late", Type.BOOL, false));
     View view =
-        new View(1, "v", Revision.NONE, "SELECT " + written + " AS late", fields, Map.of(), null);
+        new View(
+            1, "v", Revision.NONE, "SELECT " + written + " AS late", fields, Map.of(), null, false);
     Catalog catalog = EMPTY.with(view);
     Schemas schemas = new Schemas(catalog, (_, _) -> null, _ -> 1);
 

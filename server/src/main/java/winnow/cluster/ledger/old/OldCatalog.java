@@ -112,7 +112,15 @@ public final class OldCatalog {
       long id = relationId(old.name());
       items.add(
           new CatalogItem.OfView(
-              new View(id, old.name(), Revision.NONE, old.sql(), old.fields(), reads, old.zone())));
+              new View(
+                  id,
+                  old.name(),
+                  Revision.NONE,
+                  old.sql(),
+                  old.fields(),
+                  reads,
+                  old.zone(),
+                  false)));
     }
   }
 

@@ -61,7 +61,9 @@ public final class Definitions {
       case Statement.Logged logged -> logged(logged);
       case Statement.CreateTable create -> relations.createTable(create);
       case Statement.CreateTableAs create -> relations.createTableAs(create);
-      case Statement.CreateView create -> relations.createView(create);
+      case Statement.CreateView create -> relations.createView(create, false);
+      case Statement.CreateMaterializedView create -> relations.createMaterializedView(create);
+      case Statement.RefreshView refresh -> relations.refresh(refresh);
       case Statement.DropRelations drop -> relations.drop(drop);
       case Statement.AddColumns add -> relations.addColumns(add);
       case Statement.AlterOptions alter -> relations.alterOptions(alter);

@@ -23,9 +23,11 @@ import winnow.door.session.Session;
 import winnow.door.session.SessionQuery;
 import winnow.door.session.Sessions;
 import winnow.door.session.syntax.FlywayHistory;
+import winnow.door.session.syntax.RelationKind;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.syntax.TableShapes;
 import winnow.query.engine.QueryEngine;
+import winnow.query.engine.kept.ViewLayouts;
 
 /** The statements that make, change and drop tables and views. Each returns its tag. */
 record RelationDefinitions(Sessions node, CatalogEdit edit) {
@@ -93,7 +95,21 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
     }
   }
 
-  String createView(Statement.CreateView create) {
+  String createMaterializedView(Statement.CreateMaterializedView create) {
+    if (isFree(create.view().name(), create.ifNotExists())) {
+      createView(create.view(), true);
+    }
+    return "CREATE MATERIALIZED VIEW";
+  }
+
+  /** A materialized view is never stale, so only its name is checked. */
+  String refresh(Statement.RefreshView refresh) {
+    Relations.require(edit.catalog(), refresh.name());
+    requireKind(refresh.name(), RelationKind.MATERIALIZED_VIEW);
+    return "REFRESH MATERIALIZED VIEW";
+  }
+
+  String createView(Statement.CreateView create, boolean materialized) {
     Catalog catalog = edit.catalog();
     QueryEngine.Prepared query = node.engine().prepare(catalog, create.query(), List.of());
     if (!query.parameters().isEmpty()) {
@@ -102,7 +118,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
       throw new WinnowException(
           SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
     } else if (create.replace()) {
-      requireKind(create.name(), true);
+      requireKind(create.name(), RelationKind.VIEW);
       edit.relyOnRelation(create.name());
     }
     query.relations().forEach(edit::relyOnRelation);
@@ -124,7 +140,12 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
     String zone = edit.session().variables().zone().getId();
     View old = create.replace() ? catalog.views().get(create.name()) : null;
     long id = old == null ? CatalogEdit.uniqueNumber(node) : old.id();
-    View view = new View(id, create.name(), Revision.NONE, create.query(), fields, reads, zone);
+    View view =
+        new View(
+            id, create.name(), Revision.NONE, create.query(), fields, reads, zone, materialized);
+    if (materialized) {
+      ViewLayouts.plan(catalog, view);
+    }
     // It finds columns by their places, also those that the transaction itself has added.
     List<Premise> sources =
         reads.keySet().stream()
@@ -144,10 +165,10 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
   String drop(Statement.DropRelations drop) {
     drop.names().forEach(drop.ifExists() ? edit::relyOnRelationOrItsDrop : edit::relyOnRelation);
     List<String> names =
-        drop.names().stream().filter(name -> exists(name, drop.views(), drop.ifExists())).toList();
-    names.forEach(name -> requireKind(name, drop.views()));
+        drop.names().stream().filter(name -> exists(name, drop.kind(), drop.ifExists())).toList();
+    names.forEach(name -> requireKind(name, drop.kind()));
     names.forEach(name -> drop(name, drop));
-    return drop.views() ? "DROP VIEW" : "DROP TABLE";
+    return "DROP " + drop.kind().keywords();
   }
 
   /** The views that read it go first, as far as the statement lets them. */
@@ -166,9 +187,10 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
       refuseIfFed(name);
       edit.add(new CatalogCommand.DropTable(id), name, SqlState.UNDEFINED_TABLE);
     } else {
+      RelationKind kind = RelationKind.of(Objects.requireNonNull(edit.catalog().views().get(id)));
       edit.add(new RelationCommand.RemoveView(id), name, SqlState.UNDEFINED_TABLE);
       if (!drop.names().contains(name)) {
-        edit.session().notify(Notice.note("drop cascades to view " + name));
+        edit.session().notify(Notice.note("drop cascades to " + kind.words() + " " + name));
       }
     }
   }
@@ -176,10 +198,10 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
   String rename(Statement.Rename rename) {
     String name = rename.relation();
     edit.relyOnRelation(name);
-    if (exists(name, rename.view(), rename.ifExists())) {
+    if (exists(name, rename.kind(), rename.ifExists())) {
       refuseIfFed(name);
-      if (rename.view()) {
-        requireKind(name, true);
+      if (rename.kind() != RelationKind.TABLE) {
+        requireKind(name, rename.kind());
       }
       edit.add(
           rename.column() == null
@@ -188,13 +210,13 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
           name,
           null);
     }
-    return rename.view() ? "ALTER VIEW" : "ALTER TABLE";
+    return "ALTER " + rename.kind().keywords();
   }
 
   String addColumns(Statement.AddColumns add) {
     SqlState exists = SqlState.DUPLICATE_COLUMN;
     edit.relyOnRelation(add.table());
-    if (!exists(add.table(), false, add.ifExists())) {
+    if (!exists(add.table(), RelationKind.TABLE, add.ifExists())) {
       return "ALTER TABLE";
     }
     for (Statement.NewColumn column : add.columns()) {
@@ -219,7 +241,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
 
   String alterOptions(Statement.AlterOptions alter) {
     edit.relyOnRelation(alter.table());
-    if (exists(alter.table(), false, alter.ifExists())) {
+    if (exists(alter.table(), RelationKind.TABLE, alter.ifExists())) {
       Table table = table(alter.table());
       alter.set().keySet().forEach(TableOptionRules::requireChangeable);
       alter.reset().forEach(TableOptionRules::requireChangeable);
@@ -249,28 +271,28 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
     return key ? "ALTER TABLE" : "CREATE INDEX";
   }
 
-  private boolean exists(String name, boolean view, boolean ifExists) {
+  private boolean exists(String name, RelationKind kind, boolean ifExists) {
     boolean found = Relations.fields(edit.catalog(), name) != null;
     if (!found) {
       edit.skipOrFail(
-          ifExists,
-          SqlState.UNDEFINED_TABLE,
-          (view ? "view" : "table") + " \"" + name + "\" does not exist");
+          ifExists, SqlState.UNDEFINED_TABLE, kind.words() + " \"" + name + "\" does not exist");
     }
     return found;
   }
 
   /** The table of a name that exists. */
   private Table table(String name) {
-    requireKind(name, false);
+    requireKind(name, RelationKind.TABLE);
     return Objects.requireNonNull(edit.catalog().tables().get(name));
   }
 
-  private void requireKind(String name, boolean view) {
+  private void requireKind(String name, RelationKind kind) {
     Catalog catalog = edit.catalog();
-    if (view ? catalog.tables().containsKey(name) : catalog.views().get(name) != null) {
-      throw new WinnowException(
-          WRONG_KIND, "\"" + name + "\" is not a " + (view ? "view" : "table"));
+    View view = catalog.views().get(name);
+    if (view != null
+        ? RelationKind.of(view) != kind
+        : kind != RelationKind.TABLE && catalog.tables().containsKey(name)) {
+      throw new WinnowException(WRONG_KIND, "\"" + name + "\" is not a " + kind.words());
     }
   }
 

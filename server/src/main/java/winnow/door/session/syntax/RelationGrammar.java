@@ -39,16 +39,30 @@ final class RelationGrammar {
     if (verb.equals("create") && !replace && in.accept("index")) {
       return index();
     }
-    boolean view = in.accept("view");
-    if (!view && (replace || !in.accept("table"))) {
-      String hint = in.sees("materialized") ? "Use a view, or CREATE TABLE ... AS." : null;
+    if (verb.equals("refresh")) {
+      return refresh();
+    }
+    RelationKind kind =
+        in.accept("view")
+            ? RelationKind.VIEW
+            : !replace && in.accept("materialized", "view")
+                ? RelationKind.MATERIALIZED_VIEW
+                : RelationKind.TABLE;
+    if (kind == RelationKind.TABLE && (replace || !in.accept("table"))) {
+      String hint =
+          in.sees("materialized") ? "Drop it and create it again, in one transaction." : null;
       throw in.unsupportedHere(
           replace ? "CREATE OR REPLACE " : verb.toUpperCase(Locale.ROOT) + " ", hint);
     }
     return switch (verb) {
-      case "create" -> view ? createView(replace) : createTable();
-      case "alter" -> alter(view);
-      default -> drop(view);
+      case "create" ->
+          switch (kind) {
+            case TABLE -> createTable();
+            case VIEW -> createView(replace, false);
+            case MATERIALIZED_VIEW -> createMaterializedView();
+          };
+      case "alter" -> alter(kind);
+      default -> drop(kind);
     };
   }
 
@@ -63,7 +77,24 @@ final class RelationGrammar {
     return new Statement.AddIndex(table, List.of());
   }
 
-  private Definition createView(boolean replace) {
+  private Definition refresh() {
+    in.expect("materialized", "view");
+    in.accept("concurrently");
+    String name = in.relation();
+    if (in.sees("with", "no", "data")) {
+      throw Tokens.unsupported(
+          "REFRESH ... WITH NO DATA", "A materialized view is always up to date.");
+    }
+    in.accept("with", "data");
+    return new Statement.RefreshView(name);
+  }
+
+  private Definition createMaterializedView() {
+    boolean ifNotExists = in.accept("if", "not", "exists");
+    return new Statement.CreateMaterializedView(createView(false, true), ifNotExists);
+  }
+
+  private Statement.CreateView createView(boolean replace, boolean materialized) {
     String name = in.relation();
     List<String> columns = in.columns();
     if (in.accept("with", "(")) {
@@ -81,6 +112,10 @@ final class RelationGrammar {
     }
     Tokens rest = new Tokens(text.toString());
     String query = query(rest);
+    if (materialized && !rest.accept("with", "data")) {
+      // As pg_dump writes it, with a REFRESH to follow.
+      rest.accept("with", "no", "data");
+    }
     rest.refuse("WITH CHECK OPTION", "with");
     rest.expect(Sort.END);
     return new Statement.CreateView(name, columns, query, replace);
@@ -190,13 +225,15 @@ final class RelationGrammar {
     return new Field(TableShapes.columnName(column.name()), column.type(), column.notNull());
   }
 
-  private Definition alter(boolean view) {
+  private Definition alter(RelationKind kind) {
     boolean ifExists = in.accept("if", "exists");
     in.accept("only");
     String name = in.relation();
     if (in.accept("rename", "to")) {
-      return new Statement.Rename(view, name, ifExists, null, in.identifier());
-    } else if (view) {
+      return new Statement.Rename(kind, name, ifExists, null, in.identifier());
+    } else if (kind == RelationKind.MATERIALIZED_VIEW) {
+      throw in.unsupportedHere("ALTER MATERIALIZED VIEW ... ", "It can only be renamed.");
+    } else if (kind == RelationKind.VIEW) {
       throw in.unsupportedHere("ALTER VIEW ... ", "Use RENAME TO, or CREATE OR REPLACE VIEW.");
     } else if (in.accept("rename")) {
       in.refuse("renaming a constraint", "constraint");
@@ -204,7 +241,7 @@ final class RelationGrammar {
       String column = in.identifier();
       in.expect("to");
       return new Statement.Rename(
-          false, name, ifExists, column, TableShapes.columnName(in.identifier()));
+          RelationKind.TABLE, name, ifExists, column, TableShapes.columnName(in.identifier()));
     }
     if (in.sees("set", "(")) {
       in.expect("set");
@@ -248,10 +285,10 @@ final class RelationGrammar {
     return new Statement.NewColumn(field, ifNotExists);
   }
 
-  private Definition drop(boolean views) {
+  private Definition drop(RelationKind kind) {
     boolean ifExists = in.accept("if", "exists");
     List<String> names = in.shortList(in::relation);
     return new Statement.DropRelations(
-        views, names, ifExists, !in.accept("restrict") && in.accept("cascade"));
+        kind, names, ifExists, !in.accept("restrict") && in.accept("cascade"));
   }
 }

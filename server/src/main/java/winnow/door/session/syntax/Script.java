@@ -89,7 +89,7 @@ public final class Script {
     return switch (verb) {
       case "insert" -> WriteGrammar.insert(in);
       case "copy" -> WriteGrammar.copy(in);
-      case "create", "drop", "alter", "grant", "revoke" ->
+      case "create", "drop", "alter", "grant", "revoke", "refresh" ->
           new DefinitionGrammar(in).parse(verb, start);
       case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->
           SessionGrammar.control(verb, in);
@@ -115,7 +115,7 @@ public final class Script {
       case "lock" -> SessionGrammar.lock(in);
       case "comment", "do", "import", "listen", "load", "notify", "reassign" ->
           throw refuse(verb, null);
-      case "refresh", "security", "unlisten" -> throw refuse(verb, null);
+      case "security", "unlisten" -> throw refuse(verb, null);
       default -> {
         in.lexer().moveTo(start);
         throw in.unexpected();

@@ -72,12 +72,17 @@ public sealed interface Statement {
   record CreateView(String name, List<String> columns, String query, boolean replace)
       implements Definition {}
 
+  record CreateMaterializedView(CreateView view, boolean ifNotExists) implements Definition {}
+
+  record RefreshView(String name) implements Definition {}
+
   /** DROP TABLE, or DROP VIEW. */
-  record DropRelations(boolean views, List<String> names, boolean ifExists, boolean cascade)
+  record DropRelations(RelationKind kind, List<String> names, boolean ifExists, boolean cascade)
       implements Definition {}
 
   /** ALTER TABLE or ALTER VIEW ... RENAME, of one column if that is given. */
-  record Rename(boolean view, String relation, boolean ifExists, @Nullable String column, String to)
+  record Rename(
+      RelationKind kind, String relation, boolean ifExists, @Nullable String column, String to)
       implements Definition {}
 
   /** ALTER ROLE ... SET or RESET. A null value removes the setting, and a null variable all. */

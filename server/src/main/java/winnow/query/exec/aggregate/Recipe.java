@@ -22,8 +22,13 @@ import winnow.query.plan.Expr;
 /**
  * How an aggregate is computed: its parts, and a function of their results. This depends only on
  * the types of the arguments, so every node derives the same layout of state.
+ *
+ * @param formula that function as an expression, if it is one
  */
-record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
+record Recipe(
+    List<Part> parts,
+    Function<Compiler, Evaluator> finish,
+    @Nullable Function<List<Expr>, Expr> formula) {
   static final Set<String> SPREADS =
       Set.of("stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop");
   static final Set<String> REGRESSIONS =
@@ -102,7 +107,8 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
     return new Recipe(
         parts,
         compiler ->
-            compiler.compile(finish.apply(Expr.refs(parts.stream().map(Part::result).toList()))));
+            compiler.compile(finish.apply(Expr.refs(parts.stream().map(Part::result).toList()))),
+        finish);
   }
 
   private static Recipe byRow(List<Part> parts, Type type, Row.Scalar finish) {
@@ -118,7 +124,8 @@ record Recipe(List<Part> parts, Function<Compiler, Evaluator> finish) {
                     batch.rows(),
                     compiler.context(),
                     true,
-                    finish));
+                    finish),
+        null);
   }
 
   private static Recipe spread(

@@ -88,6 +88,11 @@ public final class Ticket implements AutoCloseable {
     scratch = memory;
   }
 
+  /** Says that its work is limited in another way, and needs no turn. */
+  public void waive() {
+    size = Size.LARGE;
+  }
+
   /** Sees to it that the statement has a turn of at least this size. */
   public void need(Size wanted) {
     if (wanted.compareTo(size) <= 0 || tryEnter(wanted)) {

@@ -244,6 +244,14 @@ public final class Vectors {
     return new Batch(rows, types.stream().map(type -> Column.allNull(type, rows)).toList());
   }
 
+  public static Batch withoutDictionaries(Batch batch) {
+    return new Batch(
+        batch.rows(),
+        batch.columns().stream()
+            .map(each -> each instanceof DictColumn ? DictColumn.plain(each) : each)
+            .toList());
+  }
+
   /** The columns of two batches of the same rows. */
   public static Batch beside(Batch left, Batch right) {
     List<Column> columns = new ArrayList<>(left.columns());

@@ -93,7 +93,7 @@ class OldCatalogTest {
   @Test
   void aNameThatWasFreedBeforeTheUpgradeGetsNoSecondAnswerAfterIt() {
     LedgerState old = replay(LedgerState.EMPTY, LOG);
-    View view = new View(99, "v", Revision.NONE, "SELECT", List.of(), Map.of(), "UTC");
+    View view = new View(99, "v", Revision.NONE, "SELECT", List.of(), Map.of(), "UTC", false);
     List<Step> steps =
         List.of(
             new Step(new RelationCommand.PutView(view), null),

@@ -1,0 +1,43 @@
+package winnow.query.engine;
+
+import java.util.List;
+import java.util.Objects;
+import winnow.base.row.Batches;
+import winnow.query.engine.kept.GroupMerge;
+import winnow.query.engine.kept.KeptAggregate;
+import winnow.query.engine.kept.KeptLayout;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.read.ReadPlan;
+
+/** Computes from a table what the stored groups of an aggregate gained between two watermarks. */
+final class GroupChanges {
+  private GroupChanges() {}
+
+  /** A bound plan of the stored keys and states of the groups that pass a condition. */
+  static Plan.Aggregate plan(Query query, KeptLayout layout, Expr onKeys) {
+    KeptAggregate stored = layout.stored().narrowed(onKeys);
+    ReadPlan.requireReadable(query.state(), query.watermark(), stored.table());
+    return (Plan.Aggregate)
+        query.bound(
+            stored.over(Objects.requireNonNull(query.state().catalog().table(stored.table()))));
+  }
+
+  /**
+   * From a watermark, or from 0, up to the query's: stored rows in order, of the groups that pass a
+   * condition.
+   */
+  static Batches since(long from, Query query, KeptLayout layout, Expr onKeys) {
+    Plan.Aggregate bound = plan(query, layout, onKeys);
+    GroupMerge merge = new GroupMerge(layout, query.execution());
+    if (from == 0) {
+      return merge.sort(query.run(new PlanSplitter(query, true).split(bound)));
+    }
+
+    Plan.Scan scan = (Plan.Scan) bound.input();
+    Batches added =
+        query.remote(
+            query.fragment(bound.as(Plan.Phase.PARTIAL, scan), List.of()), query.plan(from, scan));
+    return merge.sort(added);
+  }
+}

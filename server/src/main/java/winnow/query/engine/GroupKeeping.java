@@ -1,0 +1,169 @@
+package winnow.query.engine;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.HeapShare;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.MemoryPool;
+import winnow.base.host.Setting;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.engine.kept.GroupKeepers;
+import winnow.query.engine.kept.GroupMessages;
+import winnow.query.engine.kept.KeptLayout;
+import winnow.query.engine.kept.RunFolder;
+import winnow.query.engine.kept.ViewLayouts;
+
+/**
+ * Decides which aggregates this node keeps, and has them brought up to date while nobody reads
+ * them.
+ */
+final class GroupKeeping {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupKeeping.class);
+  private static final long TICK_MILLIS = 250;
+
+  /**
+   * Fewer steps cost less, since more rows share each group. They leave more for the next reader.
+   */
+  private static final long STEP_MILLIS = 2000;
+
+  private static final long STANDBY_STEP_MILLIS = 20_000;
+
+  /** A node neither stands in for a keeper nor gives up its groups for a change that lasts less. */
+  private static final long SETTLING_MILLIS = 30_000;
+
+  private final Host host;
+  private final Ledger ledger;
+  private final ViewLayouts views;
+  private final KeeperWork work;
+  private final RunFolder folder;
+  private final Map<String, KeptGroups> kept = new ConcurrentHashMap<>();
+
+  /** Since when it has been a keeper of what it lacks, or no keeper of what it has. */
+  private final Map<String, Long> changedMillis = new HashMap<>();
+
+  private CompletableFuture<Boolean> tick = CompletableFuture.completedFuture(true);
+
+  /** The names that an earlier process left files of. */
+  private Set<String> found;
+
+  GroupKeeping(Host host, Queries.Shared shared, KeeperWork work) {
+    this.host = host;
+    this.ledger = shared.ledger();
+    this.views = shared.views();
+    this.work = work;
+    folder =
+        new RunFolder(
+            host.disk(),
+            new MemoryPool(HeapShare.KEPT_GROUPS.of(host)),
+            host.settings().getLong(Setting.EXEC_KEEP_FREE_DISK_BYTES));
+    found = folder.names();
+  }
+
+  void start(Loop loop) {
+    loop.every(
+        TICK_MILLIS,
+        () -> {
+          if (tick.isDone()) {
+            tick =
+                KeeperWork.inBackground(this::tend)
+                    .exceptionally(
+                        failure -> {
+                          LOG.warn("Materialized views cannot be kept up to date", failure);
+                          return false;
+                        });
+          }
+        });
+  }
+
+  @Nullable KeptGroups find(String name) {
+    return kept.get(name);
+  }
+
+  List<GroupMessages.ViewCopy> describe() {
+    LedgerState state = ledger.state();
+    return allViews().stream()
+        .flatMap(
+            view ->
+                Stream.ofNullable(kept.get(nameOf(view, state)))
+                    .map(groups -> groups.describe(view.id())))
+        .toList();
+  }
+
+  private List<ViewLayouts.Entry> allViews() {
+    return views.byTable().values().stream().flatMap(List::stream).toList();
+  }
+
+  private static String nameOf(ViewLayouts.Entry view, LedgerState state) {
+    return KeptGroups.nameOf(view.layout(), state, state.watermark());
+  }
+
+  private boolean tend() {
+    LedgerState state = ledger.state();
+    Map<String, List<ViewLayouts.Entry>> named =
+        allViews().stream().collect(Collectors.groupingBy(view -> nameOf(view, state)));
+    kept.forEach(
+        (name, groups) -> {
+          if (!named.containsKey(name) || groups.stack().isDamaged()) {
+            drop(name);
+          }
+        });
+    changedMillis.keySet().retainAll(named.keySet());
+    named.forEach((name, alike) -> tend(name, alike, state.cluster()));
+    found.stream().filter(name -> !named.containsKey(name)).forEach(folder::deleteAll);
+    found = Set.of();
+    return true;
+  }
+
+  /** The views store the same groups. */
+  private void tend(String name, List<ViewLayouts.Entry> alike, Cluster cluster) {
+    int self = ledger.self();
+    boolean isKeeper = alike.stream().anyMatch(view -> view.keepers().contains(self));
+    if (isKeeper == kept.containsKey(name)) {
+      changedMillis.remove(name);
+    } else if (!isKeeper) {
+      if (hasSettled(name)) {
+        drop(name);
+      }
+    } else if (hasSettled(name)
+        || alike.stream()
+            .flatMap(view -> GroupKeepers.inLine(cluster, view.id()).limit(GroupKeepers.COPIES))
+            .anyMatch(node -> node == self)) {
+      keep(name, alike.getFirst().layout());
+    }
+    KeptGroups groups =
+        found.contains(name) ? keep(name, alike.getFirst().layout()) : kept.get(name);
+    if (groups != null && isKeeper) {
+      groups.tend(
+          alike.stream().anyMatch(view -> view.keepers().indexOf(self) == 0)
+              ? STEP_MILLIS
+              : STANDBY_STEP_MILLIS);
+    }
+  }
+
+  private boolean hasSettled(String name) {
+    return host.nowMillis() - changedMillis.computeIfAbsent(name, _ -> host.nowMillis())
+        >= SETTLING_MILLIS;
+  }
+
+  private KeptGroups keep(String name, KeptLayout layout) {
+    return kept.computeIfAbsent(
+        name, _ -> new KeptGroups(host, ledger, work, folder, layout, name));
+  }
+
+  private void drop(String name) {
+    Objects.requireNonNull(kept.remove(name)).stack().drop();
+  }
+}

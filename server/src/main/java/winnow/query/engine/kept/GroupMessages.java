@@ -1,0 +1,81 @@
+package winnow.query.engine.kept;
+
+import java.util.List;
+import winnow.base.host.Message;
+import winnow.base.host.Request;
+import winnow.base.row.Batch;
+import winnow.query.plan.Expr;
+import winnow.query.read.Fragment;
+
+/** What a coordinator asks of a node that keeps an aggregate's groups. */
+public final class GroupMessages {
+  /** A larger page does not come with an {@link Opened}, so that its asker can make room first. */
+  public static final int SMALL_PAGE_BYTES = 512 << 10;
+
+  private GroupMessages() {}
+
+  /**
+   * Starts a read. A keeper that cannot answer at this watermark refuses.
+   *
+   * @param name as {@link KeptLayout#name} gives it
+   * @param orLater whether a later watermark will do
+   * @param ranges the starts and ends of the wanted positions
+   * @param onKeys a condition that all wanted groups pass
+   * @param page is run on the merged rows of each page. Its bindings have the watermark.
+   */
+  public record Open(String name, boolean orLater, long[] ranges, Expr onKeys, Fragment page)
+      implements Request<Opened> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /**
+   * The start of a read: all its rows, or how to ask for them.
+   *
+   * @param pageEnds the position at which each page ends; none if the rows are here
+   */
+  public record Opened(long watermark, List<Batch> rows, long read, long[] pageEnds) {}
+
+  /** Asks for the groups at positions {@code [from, to)}. */
+  public record Fetch(long read, long from, long to) implements Request<Fetched> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+
+    @Override
+    public boolean goesStraight() {
+      return true;
+    }
+  }
+
+  public record Fetched(List<Batch> rows) {}
+
+  public record Close(long read) implements Message {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Asks what a node keeps of materialized views. */
+  public record Measure() implements Request<Measured> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  public record Measured(List<ViewCopy> copies) {}
+
+  /**
+   * What one node keeps of a view.
+   *
+   * @param watermark 0 until the view is made
+   * @param error the SQLSTATE of the last step, if that failed. Its message could show a row.
+   */
+  public record ViewCopy(
+      long view, int node, long watermark, long storedRows, long bytes, String error) {}
+}

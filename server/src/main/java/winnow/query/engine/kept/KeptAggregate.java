@@ -1,0 +1,156 @@
+package winnow.query.engine.kept;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.query.exec.Typing;
+import winnow.query.exec.function.Constants;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.sql.rel.Rel;
+
+/**
+ * An aggregate of one table, in a form that is equal however a query names or orders the columns.
+ * Its expressions read {@code _seq} as column 0, and the table's own from 1.
+ *
+ * @param terms the conditions that a row must pass
+ */
+public record KeptAggregate(
+    long table, Plan.Mode mode, List<Expr> terms, List<Expr> keys, List<AggregateCall> calls) {
+  private static final Set<String> COMPARISONS =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "is null", "is not null", "is distinct from");
+
+  /** Null unless it only filters and computes from one scan. */
+  public static @Nullable KeptAggregate of(Plan.Aggregate aggregate) {
+    List<Expr> terms = new ArrayList<>();
+    Plan.Aggregate top = aggregate;
+    for (Plan below = aggregate.input(); ; below = below.children().getFirst()) {
+      if (below instanceof Plan.Filter filter) {
+        terms.addAll(0, filter.condition().conjuncts());
+      } else if (below instanceof Plan.Project project
+          && project.canInline(top.exprs())
+          && project.canInline(terms)
+          && project.outputs().stream().noneMatch(Typing::isVolatile)) {
+        UnaryOperator<Expr> inline = expr -> expr.substitute(project.outputs()::get);
+        terms.replaceAll(inline);
+        top = (Plan.Aggregate) top.map(child -> child, inline);
+      } else if (below instanceof Plan.Scan scan
+          && scan.columns().stream().allMatch(column -> column >= Plan.Scan.SEQ)) {
+        List<Type> types = scan.types();
+        UnaryOperator<Expr> placed =
+            expr ->
+                bare(expr)
+                    .substitute(
+                        at -> new Expr.Ref(scan.columns().get(at) - Plan.Scan.SEQ, types.get(at)));
+        terms.addAll(0, scan.filter().conjuncts());
+        top = (Plan.Aggregate) top.map(child -> child, placed);
+        return new KeptAggregate(
+            scan.table().id(), scan.mode(), Expr.map(terms, placed), top.keys(), top.calls());
+      } else {
+        return null;
+      }
+    }
+  }
+
+  private static Expr bare(Expr expr) {
+    return Constants.isFirst(expr)
+        ? bare(expr.operands().getFirst())
+        : expr.mapOperands(KeptAggregate::bare);
+  }
+
+  /** The condition on this one's keys that leaves the groups of another; null if none does. */
+  public @Nullable Expr narrowingTo(KeptAggregate asked) {
+    if (table != asked.table
+        || mode != asked.mode
+        || !asked.keys.containsAll(keys)
+        || !keys.containsAll(asked.keys)
+        || !calls.containsAll(asked.calls)
+        || !asked.terms.containsAll(terms)) {
+      return null;
+    }
+    List<Expr> added = asked.terms.stream().filter(term -> !terms.contains(term)).toList();
+    return added.stream().allMatch(term -> readsOnlyKeys(term, false) && !Typing.isVolatile(term))
+        ? Expr.and(Expr.map(added, this::overKeys))
+        : null;
+  }
+
+  /** A function could tell apart values that share a group, such as 1.0 and 1.00. */
+  private boolean readsOnlyKeys(Expr expr, boolean compared) {
+    if (keys.contains(expr)) {
+      return compared || !expr.type().equalsMayDiffer();
+    }
+    return !(expr instanceof Expr.Ref)
+        && expr.operands().stream().allMatch(operand -> readsOnlyKeys(operand, compares(expr)));
+  }
+
+  private static boolean compares(Expr expr) {
+    return expr instanceof Expr.In
+        || (expr instanceof Expr.Call call && COMPARISONS.contains(call.function()));
+  }
+
+  private Expr overKeys(Expr expr) {
+    int key = keys.indexOf(expr);
+    return key >= 0 && !expr.columns().isEmpty()
+        ? new Expr.Ref(key, expr.type())
+        : expr.mapOperands(this::overKeys);
+  }
+
+  /** Whether its groups could differ between time zones. */
+  public boolean readsZone() {
+    Stream<Expr> ofCalls =
+        calls.stream()
+            .flatMap(call -> Stream.concat(call.arguments().stream(), Stream.of(call.filter())));
+    return Stream.of(terms.stream(), keys.stream(), ofCalls)
+        .flatMap(exprs -> exprs)
+        .anyMatch(KeptAggregate::readsZone);
+  }
+
+  private static boolean readsZone(Expr expr) {
+    List<Expr> operands = expr.operands();
+    boolean converts =
+        !operands.isEmpty()
+            && !compares(expr)
+            && !(expr instanceof Expr.Case)
+            && !(expr instanceof Expr.Call call && call.function().equals("timezone"));
+    return (converts && (isZoned(expr) || operands.stream().anyMatch(KeptAggregate::isZoned)))
+        || operands.stream().anyMatch(KeptAggregate::readsZone);
+  }
+
+  private static boolean isZoned(Expr expr) {
+    return Objects.requireNonNullElse(expr.type().element(), expr.type()).kind()
+        == Kind.TIMESTAMPTZ;
+  }
+
+  /** The same with more conditions, which read its keys. */
+  public KeptAggregate narrowed(Expr onKeys) {
+    return new KeptAggregate(
+        table, mode, Rel.concat(terms, onKeys.substitute(keys::get).conjuncts()), keys, calls);
+  }
+
+  /** A plan that computes it, which is yet to be bound. */
+  public Plan.Aggregate over(Table source) {
+    Plan.Aggregate whole =
+        new Plan.Aggregate(new Plan.Input(0, List.of()), keys, calls, Plan.Phase.COMPLETE);
+    BitSet read = Expr.and(terms).columns();
+    whole.exprs().forEach(expr -> read.or(expr.columns()));
+    List<Integer> columns = read.stream().mapToObj(at -> at + Plan.Scan.SEQ).toList();
+    UnaryOperator<Expr> placed =
+        expr ->
+            expr.substitute(
+                at ->
+                    new Expr.Ref(
+                        columns.indexOf(at + Plan.Scan.SEQ),
+                        Plan.Scan.typeOf(source, at + Plan.Scan.SEQ)));
+    return (Plan.Aggregate)
+        whole.map(_ -> new Plan.Scan(source, mode, columns, placed.apply(Expr.and(terms))), placed);
+  }
+}

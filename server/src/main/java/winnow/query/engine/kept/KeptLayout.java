@@ -1,0 +1,194 @@
+package winnow.query.engine.kept;
+
+import com.google.common.hash.Hashing;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
+import winnow.base.row.Type;
+import winnow.base.wire.Codec;
+import winnow.cluster.ledger.Release;
+import winnow.query.exec.Typing;
+import winnow.query.exec.aggregate.CallParts;
+import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.sql.rel.Rel;
+
+/**
+ * What is stored of an aggregate, and how its results follow from that. A stored row has its {@link
+ * GroupPositions position}, the stored keys, and a state for each stored call.
+ *
+ * <p>Rows leave {@code latest}, so there each state must be able to take a row back. A count of
+ * rows tells when a group is gone, and one of values when a sum is NULL again. What cannot be
+ * subtracted becomes a further key: the argument of min or max, and the scale of a number if that
+ * varies.
+ */
+public final class KeptLayout {
+  private static final AggregateCall ROWS = Typing.aggregate("count");
+  private static final Expr ZERO = Expr.Literal.of(0, Type.INT8);
+
+  private final KeptAggregate shown;
+  private final KeptAggregate stored;
+  private final @Nullable String zone;
+  private final List<Type> types;
+  private final String digest;
+
+  /** The zone is that in which it is computed. */
+  public KeptLayout(KeptAggregate shown, String zone) {
+    this.shown = shown;
+    this.zone = shown.readsZone() ? ZoneId.of(zone).normalized().getId() : null;
+    Set<Expr> keys = new LinkedHashSet<>();
+    Set<AggregateCall> calls = new LinkedHashSet<>(subtracts() ? List.of(ROWS) : List.of());
+    for (AggregateCall call : shown.calls()) {
+      CallParts.of(call).forEach(part -> store(part, keys, calls));
+    }
+    shown.keys().forEach(keys::remove);
+    stored =
+        new KeptAggregate(
+            shown.table(),
+            shown.mode(),
+            shown.terms(),
+            Rel.concat(shown.keys(), List.copyOf(keys)),
+            List.copyOf(calls));
+    types =
+        Stream.of(
+                Stream.of(Type.INT8),
+                stored.keys().stream().map(Expr::type),
+                calls.stream().map(AggregateCall::type))
+            .flatMap(some -> some)
+            .toList();
+    // Another release may hash or compute otherwise, so it keeps its own.
+    digest =
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(Codec.encode(KeptAggregate.class, stored))
+            .putUnencodedChars(this.zone + " " + Release.OWN.name())
+            .hash()
+            .toString()
+            .substring(0, 32);
+  }
+
+  private void store(AggregateCall part, Set<Expr> keys, Set<AggregateCall> calls) {
+    if (isKey(part)) {
+      keys.add(valueOf(part));
+      return;
+    }
+    calls.add(part);
+    if (needsCount(part)) {
+      calls.add(countOf(part));
+      if (part.type().kind() == Kind.NUMERIC && part.type().scale() == Type.ANY) {
+        keys.add(Typing.call("scale", List.of(valueOf(part))));
+      }
+    }
+  }
+
+  private boolean isKey(AggregateCall part) {
+    return subtracts() && (part.function().equals("min") || part.function().equals("max"));
+  }
+
+  private boolean needsCount(AggregateCall part) {
+    return subtracts() && part.function().equals("sum");
+  }
+
+  private static Expr valueOf(AggregateCall part) {
+    return Expr.onlyIf(part.filter(), part.arguments().getFirst());
+  }
+
+  private static AggregateCall countOf(AggregateCall sum) {
+    return Typing.aggregate("count", sum.arguments(), false, sum.filter(), List.of());
+  }
+
+  /** Whether rows can leave it. */
+  public boolean subtracts() {
+    return shown.mode() != Plan.Mode.WINNERS;
+  }
+
+  public KeptAggregate shown() {
+    return shown;
+  }
+
+  /** Its first keys are those that are shown. */
+  public KeptAggregate stored() {
+    return stored;
+  }
+
+  /** Those of a stored row. */
+  public List<Type> types() {
+    return types;
+  }
+
+  public ZoneId zone() {
+    return zone == null ? ZoneOffset.UTC : ZoneId.of(zone);
+  }
+
+  public boolean holdsIn(ZoneId other) {
+    return zone == null || zone.equals(other.normalized().getId());
+  }
+
+  /** Equal just for those that store the same of a table's rows from this floor on. */
+  public String name(long floor) {
+    return digest + "_" + floor;
+  }
+
+  /** Whether a group may have several stored rows, or none. */
+  public boolean needsRegrouping() {
+    return shown.keys().isEmpty() || stored.keys().size() > shown.keys().size();
+  }
+
+  /**
+   * Makes the asked groups of merged rows, which are its input: their states if it {@link
+   * #needsRegrouping}, and else their results.
+   */
+  public Plan groups(KeptAggregate asked, Expr onKeys) {
+    List<Expr> columns = Expr.refs(types);
+    Plan rows = new Plan.Input(0, types);
+    if (subtracts()) {
+      rows = new Plan.Filter(rows, isPositive(column(ROWS)));
+    }
+    if (!onKeys.equals(Expr.Literal.TRUE)) {
+      rows = new Plan.Filter(rows, onKeys.substitute(key -> columns.get(1 + key)));
+    }
+    List<Expr> outputs = new ArrayList<>(Expr.map(asked.keys(), this::key));
+    for (AggregateCall call : asked.calls()) {
+      List<Expr> states = CallParts.of(call).stream().map(this::state).toList();
+      outputs.addAll(needsRegrouping() ? states : List.of(CallParts.result(call, states)));
+    }
+    return new Plan.Project(rows, outputs);
+  }
+
+  private Expr state(AggregateCall part) {
+    if (isKey(part)) {
+      return key(valueOf(part));
+    }
+    return needsCount(part)
+        ? Expr.onlyIf(isPositive(column(countOf(part))), column(part))
+        : column(part);
+  }
+
+  private Expr key(Expr key) {
+    return new Expr.Ref(1 + stored.keys().indexOf(key), key.type());
+  }
+
+  private Expr column(AggregateCall call) {
+    return new Expr.Ref(1 + stored.keys().size() + stored.calls().indexOf(call), call.type());
+  }
+
+  private static Expr isPositive(Expr count) {
+    return Typing.call(">", List.of(count, ZERO));
+  }
+
+  /** Of keys and states, makes those that take their rows back. */
+  public List<Expr> negation() {
+    List<Expr> columns = new ArrayList<>(Expr.refs(types.subList(1, types.size())));
+    columns
+        .subList(stored.keys().size(), columns.size())
+        .replaceAll(state -> Typing.call("-", List.of(state)));
+    return columns;
+  }
+}
