@@ -17,6 +17,11 @@ record Services(Ingest ingest, KeyLookup lookup, Reads reads) {
         data.ingest(),
         data.lookup(),
         Reads.start(
-            data.host(), ledger, data.store(), new Workspace(host), new ReaderCores(host, ledger)));
+            data.host(),
+            ledger,
+            data.store(),
+            data.lookup(),
+            new Workspace(host),
+            new ReaderCores(host, ledger)));
   }
 }

@@ -23,6 +23,7 @@ import winnow.lab.peers.Shapes;
     },
     subcommands = {
       ReportsBench.class,
+      AmendmentsBench.class,
       HeavyBench.class,
       LookupsBench.class,
       HerdBench.class,

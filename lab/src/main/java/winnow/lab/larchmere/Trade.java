@@ -24,6 +24,10 @@ public final class Trade {
 
   long cents;
 
+  public int keyDay() {
+    return keyDay;
+  }
+
   public int account() {
     return account;
   }

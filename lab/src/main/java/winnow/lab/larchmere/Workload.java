@@ -215,7 +215,7 @@ public final class Workload {
     return ACCOUNT.rank(account) * SYMBOL.rank(symbol);
   }
 
-  private static Trade priced(Trade trade) {
+  static Trade priced(Trade trade) {
     trade.cents = (trade.price * trade.quantity + 50) / 100;
     return trade;
   }

@@ -55,6 +55,11 @@ public final class OracleCommand implements Callable<Integer> {
           "Tests windows, best rows and quotients instead, on one table of this many rows.")
   private int windowRows;
 
+  @Option(
+      names = "--amendments",
+      description = "Tests versions and their latest rows instead, on one table of this many rows.")
+  private int amendedRows;
+
   @Override
   public Integer call() throws IOException, SQLException {
     try (Postgres reference = Postgres.start("fsync=off");
@@ -65,6 +70,8 @@ public final class OracleCommand implements Callable<Integer> {
       for (long each = seed; each < seed + seeds; each++) {
         if (windowRows > 0) {
           oracle.compareWritten(WindowQueries.prepare(winnow, postgres, each, windowRows, queries));
+        } else if (amendedRows > 0) {
+          AmendedEvents.compare(oracle, winnow, postgres, each, amendedRows);
         } else {
           compare(oracle, each);
         }

@@ -109,6 +109,11 @@ public final class Promises implements Callable<Integer> {
       description = "Also sends transactions over several tables, and reads them as they commit.")
   boolean transactions;
 
+  @Option(
+      names = "--amendments",
+      description = "Also amends and cancels trades, and reads their latest rows.")
+  boolean amends;
+
   @Option(names = "--moments", description = "Also reads with winnow.fresh, and as of times.")
   boolean moments;
 
@@ -159,6 +164,7 @@ public final class Promises implements Callable<Integer> {
   private @Nullable KafkaFeed kafka;
   private @Nullable Transfers transfers;
   private @Nullable ExpiringTable expiring;
+  private @Nullable Amendments amendments;
   private @Nullable Truth truth;
   private final Findings findings = new Findings();
   private final String table = "promises_" + ThreadLocalRandom.current().nextInt(1_000_000_000);
@@ -238,6 +244,10 @@ public final class Promises implements Callable<Integer> {
     }
     if (moments) {
       clients.addMoments(more.split());
+    }
+    if (amends) {
+      amendments = new Amendments(history, endpoints, table);
+      amendments.start(clients, more.split());
     }
     return clients;
   }
@@ -355,6 +365,9 @@ public final class Promises implements Callable<Integer> {
       }
       if (transfers != null) {
         transfers.finish(client, findings);
+      }
+      if (amendments != null) {
+        amendments.finish(client, findings);
       }
       log("Checked %,d stored rows".formatted(stored.truth().size()));
       truth = stored.truth();

@@ -90,6 +90,7 @@ final class Stage {
                         host,
                         ledger,
                         storeOf(self),
+                        new NoKeyShards(),
                         new Workspace(host),
                         new ReaderCores(host, ledger)));
               }

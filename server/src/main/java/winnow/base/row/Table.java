@@ -54,6 +54,11 @@ public record Table(
     return position == null ? -1 : Integer.parseInt(position);
   }
 
+  /** Whether the key's last column is a version, so that a row can supersede another. */
+  public boolean isVersioned() {
+    return option(TableOption.VERSION_COLUMN) != null;
+  }
+
   /** The options as a user gives them, with columns by name. */
   public Map<String, String> shownOptions() {
     Map<String, String> shown = new TreeMap<>(options);

@@ -13,6 +13,7 @@ import winnow.base.row.Table;
  * @param losers the live set: offsets of excluded rows below the watermark; never modified
  * @param committedRows its final length, if a large transaction closed it before all its rows were
  *     numbered, or else 0
+ * @param versioned as {@link Table#isVersioned}, which is needed for as long as the key
  */
 public record Extent(
     long id,
@@ -23,11 +24,21 @@ public record Extent(
     boolean closed,
     SeqMap seqs,
     RoaringBitmap losers,
-    int committedRows) {
+    int committedRows,
+    boolean versioned) {
   /** One that has no rows yet. */
   static Extent open(long id, Table table, int writer, List<Integer> holders) {
     return new Extent(
-        id, table.id(), table.key(), writer, holders, false, SeqMap.EMPTY, new RoaringBitmap(), 0);
+        id,
+        table.id(),
+        table.key(),
+        writer,
+        holders,
+        false,
+        SeqMap.EMPTY,
+        new RoaringBitmap(),
+        0,
+        table.isVersioned());
   }
 
   /** Whether the extent with this id is closed, frozen or forgotten. */
@@ -51,23 +62,27 @@ public record Extent(
   }
 
   Extent close() {
-    return new Extent(id, table, key, writer, holders, true, seqs, losers, committedRows);
+    return new Extent(
+        id, table, key, writer, holders, true, seqs, losers, committedRows, versioned);
   }
 
   /** Closes it at this length, or at its numbered rows if those are more. */
   Extent closeAt(int length) {
-    return new Extent(id, table, key, writer, holders, true, seqs, losers, length);
+    return new Extent(id, table, key, writer, holders, true, seqs, losers, length, versioned);
   }
 
   Extent withHolders(List<Integer> changed) {
-    return new Extent(id, table, key, writer, changed, closed, seqs, losers, committedRows);
+    return new Extent(
+        id, table, key, writer, changed, closed, seqs, losers, committedRows, versioned);
   }
 
   Extent withSeqs(SeqMap changed) {
-    return new Extent(id, table, key, writer, holders, closed, changed, losers, committedRows);
+    return new Extent(
+        id, table, key, writer, holders, closed, changed, losers, committedRows, versioned);
   }
 
   Extent withLosers(RoaringBitmap changed) {
-    return new Extent(id, table, key, writer, holders, closed, seqs, changed, committedRows);
+    return new Extent(
+        id, table, key, writer, holders, closed, seqs, changed, committedRows, versioned);
   }
 }

@@ -155,7 +155,7 @@ public record Variable(String name, String initial, Function<String, @Nullable S
   private static @Nullable String searchPath(String value) {
     return Stream.of(lower(value).replace("\"", "").strip().split(" *, *"))
             .takeWhile(schema -> !schema.equals("public"))
-            .anyMatch(Set.of("raw", "excluded", "sys", "information_schema")::contains)
+            .anyMatch(Set.of("raw", "excluded", "latest", "sys", "information_schema")::contains)
         ? null
         : value;
   }

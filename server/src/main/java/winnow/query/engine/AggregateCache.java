@@ -187,6 +187,7 @@ final class AggregateCache {
     return query.usesCache()
         && scan.mode() != Plan.Mode.KEYS
         && query.floorOf(scan).isWholeAt(query.watermark())
+        && scan.mode() != Plan.Mode.LATEST
         && !Pushdown.of(scan).follows()
         && !Plans.has(plan, AggregateCache::roundsAsItMerges)
         && !Plans.anyExpr(plan, Typing::isVolatile)

@@ -18,7 +18,10 @@ import winnow.query.plan.SortKey;
 import winnow.query.plan.Spread;
 import winnow.query.sql.rel.Leakproof;
 
-/** Plans the scans of losers that read {@code _winner_seq} or {@code _differs}. */
+/**
+ * Plans the scans of losers that read {@code _winner_seq} or {@code _differs}. A winner's {@code
+ * _replaced_version} is found in the same way as the first.
+ */
 final class ExcludedRows {
   private static final long MAX_SORTED_BYTES = 256 << 20;
   private static final List<Integer> FINDINGS =
@@ -28,6 +31,7 @@ final class ExcludedRows {
   private final Plan.Scan scan;
   private final Table table;
   private final boolean compares;
+  private final boolean findsReplaced;
 
   /** Never the key, which is the same in a loser and its winner. */
   private final List<Integer> compared;
@@ -45,6 +49,7 @@ final class ExcludedRows {
     this.scan = scan;
     table = scan.table();
     compares = scan.columns().contains(Plan.Scan.DIFFERS);
+    findsReplaced = scan.columns().contains(Plan.Scan.REPLACED_VERSION);
     compared =
         IntStream.range(0, compares ? table.fields().size() : 0)
             .boxed()
@@ -53,6 +58,7 @@ final class ExcludedRows {
     List<Integer> columns = new ArrayList<>(scan.columns());
     Collections.replaceAll(columns, Plan.Scan.WINNER_SEQ, Plan.Scan.SEQ);
     Collections.replaceAll(columns, Plan.Scan.DIFFERS, Plan.Scan.MAY_DIFFER);
+    Collections.replaceAll(columns, Plan.Scan.REPLACED_VERSION, table.key().getLast());
     columns.addAll(compared);
     width = columns.size();
     columns.addAll(table.key());
@@ -89,7 +95,9 @@ final class ExcludedRows {
     ExcludedRows rows = new ExcludedRows(query, scan);
     // A kept finding does not say whether the winner has expired since.
     boolean locates =
-        scan.columns().contains(Plan.Scan.WINNER_SEQ) || query.floorOf(scan).seq() > 0;
+        rows.findsReplaced
+            || scan.columns().contains(Plan.Scan.WINNER_SEQ)
+            || query.floorOf(scan).seq() > 0;
     boolean gains = !locates || scan.filter().conjuncts().stream().anyMatch(rows::isDiffers);
     return gains && rows.keepCompared() && !locates ? rows.asKept() : rows.withAllWinners();
   }
@@ -142,8 +150,11 @@ final class ExcludedRows {
     List<Expr> columns = Expr.refs(losers.types());
     Spread byShard =
         new Spread.ByShard(
-            table.id(), query.state().cluster().hashSeed(), columns.subList(width, columns.size()));
-    Plan located = new Plan.Locate(new Plan.Shuffle(losers, byShard), table);
+            table.id(),
+            query.state().cluster().hashSeed(),
+            columns.subList(width, columns.size()),
+            table.isVersioned());
+    Plan located = new Plan.Locate(new Plan.Shuffle(losers, byShard), table, findsReplaced);
     return finish(
         compares
             ? byWinner(new Plan.Shuffle(located, new Spread.ByHash(List.of(place(1)))))
@@ -176,7 +187,7 @@ final class ExcludedRows {
   }
 
   private Plan locateHere(Plan rows) {
-    return new Plan.Locate(new PlanSplitter(query, false).split(rows), table);
+    return new Plan.Locate(new PlanSplitter(query, false).split(rows), table, findsReplaced);
   }
 
   /** The winner's number, extent or offset. */
@@ -226,7 +237,7 @@ final class ExcludedRows {
     for (int column : scan.columns()) {
       outputs.add(
           switch (column) {
-            case Plan.Scan.WINNER_SEQ -> place(0);
+            case Plan.Scan.WINNER_SEQ, Plan.Scan.REPLACED_VERSION -> place(0);
             case Plan.Scan.DIFFERS -> columns.getLast();
             default -> columns.get(outputs.size());
           });
@@ -248,7 +259,9 @@ final class ExcludedRows {
   }
 
   private static boolean needsWinner(int column) {
-    return column == Plan.Scan.WINNER_SEQ || column == Plan.Scan.DIFFERS;
+    return column == Plan.Scan.WINNER_SEQ
+        || column == Plan.Scan.DIFFERS
+        || column == Plan.Scan.REPLACED_VERSION;
   }
 
   private static boolean needsWinner(Plan.Scan scan, Expr expr) {

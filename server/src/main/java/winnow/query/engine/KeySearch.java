@@ -21,7 +21,10 @@ final class KeySearch {
 
   private KeySearch() {}
 
-  /** The encoded keys that a scan of winners is limited to, or null if it is not. */
+  /**
+   * The encoded keys that a scan of winners is limited to, or null if it is not. Those of the
+   * latest rows have any version.
+   */
   static @Nullable BytesColumn keysOf(Plan.Scan scan) {
     return keysOf(scan, Pushdown.of(scan));
   }
@@ -33,13 +36,15 @@ final class KeySearch {
   /** {@code together} has rows of values for some columns of the key, by their positions. */
   static @Nullable BytesColumn keysOf(
       Plan.Scan scan, Pushdown pushdown, Map<Integer, Column> together) {
-    if (scan.mode() != Plan.Mode.WINNERS) {
+    boolean latest = scan.mode() == Plan.Mode.LATEST;
+    if ((scan.mode() != Plan.Mode.WINNERS && !latest)
+        || scan.columns().contains(Plan.Scan.REPLACED_VERSION)) {
       return null;
     }
     List<Column> choices = new ArrayList<>();
     int[] strides = new int[scan.table().key().size()];
     long keys = together.values().stream().mapToInt(Column::size).findAny().orElse(1);
-    for (int column : scan.table().key()) {
+    for (int column : scan.key()) {
       boolean given = together.containsKey(column);
       Column values = given ? together.get(column) : fewestValues(pushdown, column);
       strides[choices.size()] = given ? 1 : (int) keys;
@@ -48,6 +53,10 @@ final class KeySearch {
         return null;
       }
       choices.add(values);
+    }
+    if (latest) {
+      strides[choices.size()] = 1;
+      choices.add(LongColumn.of(0));
     }
     return KeyEncoding.encode(combinations(choices, strides, (int) keys));
   }

@@ -43,6 +43,7 @@ final class LedgerCount {
     if (fromSeq > 0
         || query.floorOf(scan).seq() > 0
         || sums.segments() < MIN_SEGMENTS
+        || scan.mode().dropsCancels()
         || !countsAllRows(fragment)
         || !state.extents().holderSets().stream()
             .allMatch(set -> set.holders().stream().anyMatch(state.cluster()::isUp))) {

@@ -1,5 +1,6 @@
 package winnow.query.engine;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -11,9 +12,12 @@ import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
+import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.read.Cancels;
 import winnow.query.read.ExpiredRows;
 import winnow.query.read.Pushdown;
 import winnow.query.read.ReadPlan;
@@ -47,7 +51,7 @@ final class OneRow implements Batches {
     Plan row = query.input(scan.types(), new OneRow(query, scan, keys));
     // Each column of the key has a condition, so as many conditions leave room for no other.
     boolean onlyKey =
-        pushdown.hasOnlyConditions() && pushdown.conditions().size() == scan.table().key().size();
+        pushdown.hasOnlyConditions() && pushdown.conditions().size() == scan.key().size();
     return onlyKey ? row : new Plan.Filter(row, scan.filter());
   }
 
@@ -70,11 +74,16 @@ final class OneRow implements Batches {
 
   private Batches find() {
     long table = scan.table().id();
-    KeyLookup.Winners winner = query.winners(table, key);
+    KeyLookup.Winners winner = query.winners(scan, key);
     if (winner.seqs()[0] == KeyLookup.ABSENT) {
       return Batches.of(List.of());
     }
     int[] columns = scan.columns().stream().mapToInt(Integer::intValue).toArray();
+    int width = columns.length;
+    int cancel = scan.mode().dropsCancels() ? scan.table().column(TableOption.CANCEL_COLUMN) : -1;
+    if (cancel >= 0) {
+      columns = Ints.concat(columns, new int[] {cancel});
+    }
     RowFetch.Ask ask =
         new RowFetch.Ask(
             table, winner.extents()[0], winner.offsets()[0], winner.seqs()[0], columns);
@@ -83,10 +92,16 @@ final class OneRow implements Batches {
       long start = System.nanoTime();
       Batch found = row.get(PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
       Effort.waited(System.nanoTime() - start);
-      return Batches.of(List.of(found));
+      if (cancel < 0) {
+        return Batches.of(List.of(found));
+      }
+      return Batches.of(
+          Cancels.isCancel(found.column(width), 0)
+              ? List.of()
+              : List.of(Vectors.columns(found, 0, width)));
     } catch (ExecutionException | TimeoutException _) {
       ReadPlan plan = query.plan(table, winner);
-      return new RemoteRows(query, query.fragment(scan, List.of()), plan);
+      return new RemoteRows(query, query.fragment(scan.afterLookUp(), List.of()), plan);
     } catch (InterruptedException interrupt) {
       throw new WinnowException(SqlState.CANCELED, "canceling statement", null, interrupt);
     }

@@ -145,7 +145,7 @@ public final class Queries implements QueryEngine {
     Workspace workspace = new Workspace(host, cores::ownCores, new Stamps(host, ledger));
     long cacheBytes =
         host.settings().getLong(Setting.QUERY_CACHE_BYTES, HeapShare.AGGREGATE_CACHE.of(host));
-    Reads reads = Reads.start(host, ledger, store, workspace, cores);
+    Reads reads = Reads.start(host, ledger, store, keys, workspace, cores);
     workspace.findWinnersWith(new Winners(ledger, keys, reads));
     Exchanges exchanges = Exchanges.start(host, ledger, reads, workspace, cores);
     Shared shared =

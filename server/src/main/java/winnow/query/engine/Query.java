@@ -27,6 +27,7 @@ import winnow.query.read.Fragment;
 import winnow.query.read.ReadPlan;
 import winnow.query.sql.Schemas;
 import winnow.query.sql.catalog.SystemRows;
+import winnow.verdict.index.Sought;
 import winnow.verdict.shard.KeyLookup;
 
 /** One attempt at a statement on its coordinator, with all that it has open. For one thread. */
@@ -184,14 +185,16 @@ final class Query {
         ReadPlan.of(shared.reads().volumes(), state(), watermark(), table, winners));
   }
 
-  /** Where the winners of some keys are, at the query's watermark. */
-  KeyLookup.Winners winners(long table, BytesColumn keys) {
+  /** Where a scan's rows of some keys are, at the query's watermark. */
+  KeyLookup.Winners winners(Plan.Scan scan, BytesColumn keys) {
+    long table = scan.table().id();
+    Sought sought = scan.mode() == Plan.Mode.LATEST ? Sought.LATEST : Sought.WINNER;
     ReadPlan.requireReadable(state(), watermark(), table);
     return ExpiredRows.hide(
         state(),
         watermark(),
         table,
-        WinnowException.await(shared.keys().find(state(), watermark(), table, keys)));
+        WinnowException.await(shared.keys().find(state(), watermark(), table, keys, sought)));
   }
 
   /** What a fragment makes on the holders. It is closed with the query, if not before. */

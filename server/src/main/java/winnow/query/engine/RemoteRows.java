@@ -122,18 +122,22 @@ final class RemoteRows implements Batches {
       return Batches.of(List.of());
     }
     ExpiredRows.requireStartKept(query.state(), query.watermark(), scan);
-    KeyLookup.Winners winners = query.winners(table, keys);
-    return read(query.plan(table, winners));
+    KeyLookup.Winners winners = query.winners(scan, keys);
+    return read(query.plan(table, winners), fragment.inMode(scan.afterLookUp().mode()));
   }
 
   private Batches read(ReadPlan planned) {
+    return read(planned, fragment);
+  }
+
+  private Batches read(ReadPlan planned, Fragment sent) {
     plan = planned;
     ReadCosts costs = query.shared().costs();
     WorkKind kind = fragment.kind();
     long rowCount = planned.rows();
     int nodes = query.state().cluster().members().size();
     query.ticket().need(() -> costs.sizeOf(kind, rowCount, nodes));
-    Read read = query.shared().reads().open(planned, fragment);
+    Read read = query.shared().reads().open(planned, sent);
     paged =
         new PagedRows(
             read, query.execution().scratch(), () -> costs.note(kind, rowCount, read.progress()));

@@ -62,8 +62,8 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
     List<Expr> columns = Expr.refs(plan.types());
     return switch (plan) {
       case Plan.Scan scan ->
-          scan.mode() == Plan.Mode.WINNERS
-              && scan.table().key().stream()
+          scan.mode().dropsLosers()
+              && scan.key().stream()
                   .map(scan.columns()::indexOf)
                   .allMatch(at -> at >= 0 && values.contains(columns.get(at)));
       case Plan.Aggregate aggregate ->

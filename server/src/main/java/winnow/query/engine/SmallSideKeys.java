@@ -162,7 +162,7 @@ record SmallSideKeys(Query query, SmallSide side, SmallSideChoice choice, double
         return Expr.Literal.TRUE;
       }
       double tableRows = Plans.tableRows(scan.table().id(), of.query.state());
-      List<Integer> key = scan.table().key();
+      List<Integer> key = scan.key();
       int column = probe.getFirst().column();
       long lookups =
           key.getFirst() == column || completesKey(scan, tested)

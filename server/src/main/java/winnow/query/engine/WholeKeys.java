@@ -57,7 +57,7 @@ record WholeKeys(Query query, Plan side, List<Batch> rows, List<Expr> known) {
         byColumn.put(condition.column(), known.get(i));
       }
     }
-    byColumn.keySet().retainAll(scan.table().key());
+    byColumn.keySet().retainAll(scan.key());
     double most =
         Math.max(
             FEW, Plans.tableRows(scan.table().id(), query.state()) / SmallSide.ROWS_PER_LOOKUP);
@@ -78,8 +78,9 @@ record WholeKeys(Query query, Plan side, List<Batch> rows, List<Expr> known) {
       return null;
     }
     long table = scan.table().id();
-    ReadPlan plan = query.plan(table, query.winners(table, keys));
-    return query.input(scan.types(), new RemoteRows(query, query.fragment(scan, List.of()), plan));
+    ReadPlan plan = query.plan(table, query.winners(scan, keys));
+    return query.input(
+        scan.types(), new RemoteRows(query, query.fragment(scan.afterLookUp(), List.of()), plan));
   }
 
   private Batch distinct(List<Expr> values) {

@@ -27,6 +27,7 @@ import winnow.query.read.ExpiredRows;
 import winnow.query.read.Fragment;
 import winnow.query.read.ReadPlan;
 import winnow.query.read.Reads;
+import winnow.verdict.index.Sought;
 import winnow.verdict.shard.KeyLookup;
 
 /**
@@ -68,17 +69,32 @@ record Winners(Ledger ledger, KeyLookup keys, Reads reads) implements WinnerSour
     ReadPlan.requireReadable(state, watermark, table.id());
     Batch key = asStored(losers, plan.kept(), table, table.key());
     KeyLookup.Winners winners =
-        WinnowException.await(keys.find(state, watermark, table.id(), KeyEncoding.encode(key)));
-    if (Arrays.stream(winners.seqs()).anyMatch(seq -> seq == KeyLookup.ABSENT)) {
+        WinnowException.await(
+            keys.find(
+                state,
+                watermark,
+                table.id(),
+                KeyEncoding.encode(key),
+                plan.replaced() ? Sought.SUPERSEDED : Sought.WINNER));
+    if (!plan.replaced()
+        && Arrays.stream(winners.seqs()).anyMatch(seq -> seq == KeyLookup.ABSENT)) {
       throw Differences.noWinner(table);
     }
     long[] offsets = Arrays.stream(winners.offsets()).asLongStream().toArray();
     return Vectors.beside(
         Vectors.columns(losers, 0, plan.kept()),
         Batch.of(
-            LongColumn.of(winners.seqs()),
+            plan.replaced() ? versionsOf(winners) : LongColumn.of(winners.seqs()),
             LongColumn.of(winners.extents()),
             LongColumn.of(offsets)));
+  }
+
+  private static LongColumn versionsOf(KeyLookup.Winners found) {
+    boolean[] absent = new boolean[found.seqs().length];
+    for (int row = 0; row < absent.length; row++) {
+      absent[row] = found.seqs()[row] == KeyLookup.ABSENT;
+    }
+    return new LongColumn(found.versions(), absent, absent.length);
   }
 
   private Batch compare(Plan.Compare plan, Batch losers, Execution execution) {

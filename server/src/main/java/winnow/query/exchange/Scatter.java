@@ -39,7 +39,8 @@ final class Scatter {
 
   private static int[] splitByShard(Spread.ByShard shards, Batch keys, int buckets) {
     BytesColumn packed =
-        PackedKeys.of(KeyEncoding.encode(StoredForm.of(keys, Expr.types(shards.key()))));
+        PackedKeys.of(
+            KeyEncoding.encode(StoredForm.of(keys, Expr.types(shards.key()))), shards.versioned());
     KeyHash hash = new KeyHash(shards.seed());
     int[] parts = new int[keys.rows()];
     Arrays.setAll(

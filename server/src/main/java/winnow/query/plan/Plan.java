@@ -29,7 +29,26 @@ public sealed interface Plan {
     RAW,
     /** The key columns of all raw rows, also of those that have expired. */
     KEYS,
-    EXCLUDED
+    EXCLUDED,
+
+    /** The winners that are neither superseded nor cancels. */
+    LATEST,
+
+    /** The winners that are not cancels, for rows whose versions the key shards have chosen. */
+    UNCANCELLED;
+
+    public boolean dropsLosers() {
+      return this == WINNERS || dropsCancels();
+    }
+
+    public boolean dropsCancels() {
+      return this == LATEST || this == UNCANCELLED;
+    }
+
+    /** The positions of the columns that tell a table's winners apart. */
+    public List<Integer> keyOf(Table table) {
+      return this == LATEST ? table.key().subList(0, table.key().size() - 1) : table.key();
+    }
   }
 
   /**
@@ -58,10 +77,28 @@ public sealed interface Plan {
     public static final int EXTENT = -8;
     public static final int OFFSET = -9;
 
+    /** The version of the row that a winner superseded, or NULL. */
+    public static final int REPLACED_VERSION = -10;
+
+    public Scan inMode(Mode other) {
+      return new Scan(table, other, columns, filter);
+    }
+
+    /** The scan of rows that the key shards have named for this one. */
+    public Scan afterLookUp() {
+      return mode == Mode.LATEST ? inMode(Mode.UNCANCELLED) : this;
+    }
+
+    /** See {@link Mode#keyOf}. */
+    public List<Integer> key() {
+      return mode.keyOf(table);
+    }
+
     public static Type typeOf(Table table, int column) {
       return switch (column) {
         case SEQ, WINNER_SEQ, EXTENT, OFFSET -> Type.INT8;
         case EXCLUDED, DIFFERS, KEPT_DIFFERS, UNCOMPARED, MAY_DIFFER -> Type.BOOL;
+        case REPLACED_VERSION -> typeOf(table, table.key().getLast());
         default -> table.fields().get(column).type();
       };
     }
@@ -299,8 +336,11 @@ public sealed interface Plan {
   /**
    * Replaces the last columns, which are the table's key, by its winner's number, extent and
    * offset.
+   *
+   * @param replaced whether it is the row that the winner superseded, with its version in place of
+   *     its number
    */
-  record Locate(Plan input, Table table) implements OnWinners {
+  record Locate(Plan input, Table table, boolean replaced) implements OnWinners {
     public static final List<Type> PLACE = List.of(Type.INT8, Type.INT8, Type.INT8);
 
     /** How many columns come before the key, and so before the place. */
@@ -310,7 +350,12 @@ public sealed interface Plan {
 
     @Override
     public List<Type> types() {
-      return Stream.concat(input.types().stream().limit(kept()), PLACE.stream()).toList();
+      List<Type> types = new ArrayList<>(input.types().subList(0, kept()));
+      types.addAll(PLACE);
+      if (replaced) {
+        types.set(kept(), Scan.typeOf(table, Scan.REPLACED_VERSION));
+      }
+      return List.copyOf(types);
     }
   }
 
@@ -389,7 +434,7 @@ public sealed interface Plan {
               expr.apply(p.residual));
       case Shared p -> new Shared(p.id, child.apply(p.input));
       case Shuffle p -> new Shuffle(child.apply(p.input), p.spread.map(expr));
-      case Locate p -> new Locate(child.apply(p.input), p.table);
+      case Locate p -> new Locate(child.apply(p.input), p.table, p.replaced);
       case Compare p -> new Compare(child.apply(p.input), p.table, p.columns);
       case Union p -> new Union(p.inputs.stream().map(child).toList());
       case Window p ->

@@ -19,10 +19,10 @@ public sealed interface Spread {
    *
    * @param seed the cluster's, for hashing keys
    */
-  record ByShard(long table, long seed, List<Expr> key) implements Spread {
+  record ByShard(long table, long seed, List<Expr> key, boolean versioned) implements Spread {
     @Override
     public Spread map(UnaryOperator<Expr> change) {
-      return new ByShard(table, seed, Expr.map(key, change));
+      return new ByShard(table, seed, Expr.map(key, change), versioned);
     }
   }
 

@@ -53,10 +53,17 @@ final class ExtentScan implements AutoCloseable {
 
   /** The open copy, and the offsets {@code [from, to)} whose numbers the read includes. */
   record Source(
-      Copy copy, HiddenColumns hidden, RoaringBitmap losers, Sieve sieve, int from, int to) {}
+      Copy copy,
+      HiddenColumns hidden,
+      RoaringBitmap losers,
+      @Nullable OutdatedRows outdated,
+      Sieve sieve,
+      int from,
+      int to) {}
 
   private final Store store;
   private final Tails tails;
+  private final LatestRows latest;
   private final KeyRanges keyRanges;
   private final LedgerState state;
   private final ScanRequest request;
@@ -79,6 +86,7 @@ final class ExtentScan implements AutoCloseable {
       boolean isFirstOfExtent) {
     this.isFirstOfExtent = isFirstOfExtent;
     this.store = shared.store();
+    this.latest = shared.latest();
     this.tails = shared.tails();
     this.keyRanges = shared.keyRanges();
     this.state = state;
@@ -127,7 +135,7 @@ final class ExtentScan implements AutoCloseable {
               return opened.rows() instanceof Segment segment
                       && piece.rows() == segment.rows()
                       && endRow(opened) - firstRow(opened) == segment.rows()
-                  ? totaling.find(segment)
+                  ? totaling.find(segment, outdated(opened), latest.totalsOf(piece.extent()))
                   : null;
             });
     next = found == null ? next : piece.end();
@@ -250,7 +258,8 @@ final class ExtentScan implements AutoCloseable {
     RoaringBitmap losers = hidden.losersFor(pipeline.scan());
     if ((pipeline.scan().mode() == Plan.Mode.EXCLUDED && losers.isEmpty())
         || conditions.stream().anyMatch(condition -> rulesOut(condition, opened.rows()))) {
-      return new Source(opened, hidden, losers, Sieve.plain(opened.rows(), List.of()), from, from);
+      return new Source(
+          opened, hidden, losers, null, Sieve.plain(opened.rows(), List.of()), from, from);
     }
     Sieve sieve;
     if (piece.rows() < ROWS_WORTH_SUMMARIES || conditions.isEmpty()) {
@@ -277,7 +286,11 @@ final class ExtentScan implements AutoCloseable {
       likely += sieve.mayPass(at) ? Segment.WINDOW_ROWS : 0;
     }
     likelyRows = likely;
-    return new Source(opened, hidden, losers, sieve, from, to);
+    return new Source(opened, hidden, losers, outdated(opened), sieve, from, to);
+  }
+
+  private @Nullable OutdatedRows outdated(Copy opened) {
+    return latest.outdated(pipeline.scan(), opened, piece);
   }
 
   /** The filter's, and a top-N's bound so far, unless that would drop NULLs that come first. */
@@ -300,7 +313,7 @@ final class ExtentScan implements AutoCloseable {
   /** A column that was added later is NULL here, so no row passes. */
   private boolean rulesOut(Condition condition, Rows rows) {
     return condition.column() >= rows.columnCount()
-        || (pipeline.scan().mode() == Plan.Mode.WINNERS
+        || (pipeline.scan().mode().dropsLosers()
             && piece.rows() >= ROWS_WORTH_SUMMARIES
             && rows instanceof Segment segment
             && !segment.anyWinnerMayPass(condition));

@@ -40,6 +40,19 @@ public record Fragment(
     return new Fragment(plan, bindings, inputs, added);
   }
 
+  /** The same, over other rows of its table. */
+  public Fragment inMode(Plan.Mode mode) {
+    return scan().mode() == mode
+        ? this
+        : new Fragment(inMode(plan, mode), bindings, inputs, sketch);
+  }
+
+  private static Plan inMode(Plan node, Plan.Mode mode) {
+    return node instanceof Plan.Scan scan
+        ? scan.inMode(mode)
+        : node.mapChildren(child -> inMode(child, mode));
+  }
+
   public Plan.Scan scan() {
     return scansOf(plan).getFirst();
   }

@@ -3,6 +3,8 @@ package winnow.query.read;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,10 +19,12 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.overlay.Routes;
 import winnow.query.exec.Workspace;
+import winnow.query.plan.Plan;
 import winnow.query.schedule.Priority;
 import winnow.query.schedule.ReaderCores;
 import winnow.query.schedule.WorkKind;
 import winnow.rows.store.Store;
+import winnow.verdict.shard.KeyLookup;
 
 /** Serves pages of this node's copies. Look-ups have their own threads, and wait for no scan. */
 final class Holder {
@@ -34,12 +38,25 @@ final class Holder {
   private static final int CORES_PER_LOOKUP_THREAD = 4;
 
   /** What all of a holder's turns use. */
-  record Shared(Host host, Store store, Workspace workspace, Tails tails, KeyRanges keyRanges) {}
+  record Shared(
+      Host host,
+      Store store,
+      Workspace workspace,
+      Tails tails,
+      KeyRanges keyRanges,
+      LatestRows latest) {
+    /** For one scan of the latest rows. */
+    Shared with(Map<Long, SupersededSet> sets) {
+      return new Shared(
+          host, store, workspace, tails, keyRanges, new LatestRows(sets, latest.totals()));
+    }
+  }
 
   private final Shared shared;
   private final Ledger ledger;
   private final RowFetch rows;
   private final KeptJoins keptJoins;
+  private final SupersededSetFetcher superseded;
   private final Scheduler scans;
   private final Scheduler lookups;
 
@@ -49,15 +66,23 @@ final class Holder {
   private final Cache<Long, Boolean> cancelled;
 
   private Holder(
-      Host host, Ledger ledger, Store store, Workspace workspace, ReaderCores cores, Loop loop) {
+      Host host,
+      Ledger ledger,
+      Store store,
+      KeyLookup keys,
+      Workspace workspace,
+      ReaderCores cores,
+      Loop loop) {
     long summaryBytes = HeapShare.LOG_SUMMARIES.of(host);
+    superseded = new SupersededSetFetcher(host, keys, workspace);
     this.shared =
         new Shared(
             host,
             store,
             workspace,
             new Tails(summaryBytes * 3 / 4),
-            new KeyRanges(summaryBytes / 4));
+            new KeyRanges(summaryBytes / 4),
+            new LatestRows(Map.of(), new OutdatedTotals(host, loop, workspace)));
     this.ledger = ledger;
     keptJoins = new KeptJoins(workspace, loop);
     cancelled =
@@ -79,8 +104,14 @@ final class Holder {
   }
 
   static Holder start(
-      Host host, Ledger ledger, Store store, Workspace workspace, ReaderCores cores, Loop loop) {
-    Holder holder = new Holder(host, ledger, store, workspace, cores, loop);
+      Host host,
+      Ledger ledger,
+      Store store,
+      KeyLookup keys,
+      Workspace workspace,
+      ReaderCores cores,
+      Loop loop) {
+    Holder holder = new Holder(host, ledger, store, keys, workspace, cores, loop);
     Routes routes = new Routes(host, ledger);
     host.network().serve(ScanRequest.class, Runnable::run, (_, request) -> holder.answer(request));
     host.network()
@@ -117,15 +148,34 @@ final class Holder {
             shared.host.patience().millis(CATCH_UP_MILLIS))
         .thenCompose(
             state ->
-                request.fragment().inputs().isEmpty()
-                    ? run(new Turn(shared, scheduler, state, request, null))
-                    : runJoins(scheduler, state, request));
+                request.fragment().scan().mode() == Plan.Mode.LATEST
+                    ? answerLatest(scheduler, state, request)
+                    : answer(shared, scheduler, state, request));
+  }
+
+  private CompletableFuture<Page> answer(
+      Shared used, Scheduler scheduler, LedgerState state, ScanRequest request) {
+    return request.fragment().inputs().isEmpty()
+        ? run(new Turn(used, scheduler, state, request, null))
+        : runJoins(used, scheduler, state, request);
+  }
+
+  /** The coordinator asks again for the pieces whose sets do not fit this turn. */
+  private CompletableFuture<Page> answerLatest(
+      Scheduler scheduler, LedgerState state, ScanRequest request) {
+    long table = request.fragment().scan().table().id();
+    ReadPlan.requireReadable(state, request.watermark(), table);
+    List<ReadPiece> pieces =
+        superseded.fitting(state, table, request.watermark(), request.pieces());
+    return superseded
+        .fetch(state, table, request.watermark(), pieces)
+        .thenCompose(sets -> answer(shared.with(sets), scheduler, state, request.of(pieces)));
   }
 
   private CompletableFuture<Page> runJoins(
-      Scheduler scheduler, LedgerState state, ScanRequest request) {
+      Shared used, Scheduler scheduler, LedgerState state, ScanRequest request) {
     KeptJoins.OfRead joins = keptJoins.borrow(request);
-    Supplier<Turn> turn = () -> new Turn(shared, scheduler, state, request, joins);
+    Supplier<Turn> turn = () -> new Turn(used, scheduler, state, request, joins);
     return CompletableFuture.supplyAsync(turn, Runnable::run)
         .thenCompose(
             first ->

@@ -78,7 +78,7 @@ final class KeyRanges {
   /** Losers are left out, since resends come from all of history. */
   private static TextRange rangeOf(Segment segment, int column, int window) {
     Selection winners =
-        new Losers(segment.losers())
+        new Losers(segment.losers(), null)
             .dropFrom(
                 Selection.range(window, Math.min(segment.rows(), window + Segment.WINDOW_ROWS)));
     return winners.count() == 0

@@ -3,12 +3,14 @@ package winnow.query.read;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.DictColumn;
 import winnow.base.row.LongColumn;
+import winnow.base.row.RowMarks;
 import winnow.rows.segment.Selection;
 
 /** Applies an exclusion set to ever later rows of one extent. For one thread. */
@@ -16,10 +18,13 @@ final class Losers {
   private static final int SPARSE_GAP = 512;
 
   private final RoaringBitmap set;
+  private final @Nullable OutdatedRows outdated;
   private final PeekableIntIterator rest;
   private int[] listed = new int[64];
 
-  Losers(RoaringBitmap set) {
+  /** If there are outdated rows, it applies those, which include the set. */
+  Losers(RoaringBitmap set, @Nullable OutdatedRows outdated) {
+    this.outdated = outdated;
     this.set = set;
     this.rest = set.getIntIterator();
   }
@@ -75,6 +80,9 @@ final class Losers {
 
   /** Lists at least the losers among the rows, and no others if the rows are consecutive. */
   private int list(Selection rows) {
+    if (outdated != null && rows.count() > 0) {
+      return list(rows, outdated);
+    }
     int count = 0;
     if (rows.count() > 0 && (rows.end() - rows.first()) / SPARSE_GAP > rows.count()) {
       for (int i = 0; i < rows.count(); i++) {
@@ -85,6 +93,22 @@ final class Losers {
       for (int end = rows.end(); rest.hasNext() && rest.peekNext() < end; ) {
         count = append(count, rest.next());
       }
+    }
+    return count;
+  }
+
+  private int list(Selection rows, OutdatedRows all) {
+    int count = 0;
+    if ((rows.end() - rows.first()) / SPARSE_GAP > rows.count() || rows.count() == 1) {
+      for (int i = 0; i < rows.count(); i++) {
+        count = all.contains(rows.offsets()[i]) ? append(count, rows.offsets()[i]) : count;
+      }
+    } else {
+      long[] marks = all.marks(rows.first(), rows.end());
+      for (long word : marks) {
+        count += Long.bitCount(word);
+      }
+      listed = RowMarks.places(marks, rows.first(), count);
     }
     return count;
   }

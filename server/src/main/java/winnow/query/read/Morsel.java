@@ -90,7 +90,7 @@ final class Morsel implements Batches {
     this.pushed = pipeline.pushdown().residual().equals(Expr.Literal.TRUE);
     this.mayReorder =
         pipeline.aggregates() && (source.copy().rows() instanceof Segment || yieldsOnlyLongs());
-    this.losers = new Losers(source.losers());
+    this.losers = new Losers(source.losers(), source.outdated());
     this.tested = pipeline.pushdown().residual().columns().stream().toArray();
     this.texts = storedTexts();
     if (mayBeWide() || pipeline.yielded().length > MANY_COLUMNS) {
@@ -248,7 +248,7 @@ final class Morsel implements Batches {
 
   private @Nullable Batch readWanted(Selection rows) {
     Selection left = rows;
-    if (pipeline.scan().mode() == Plan.Mode.WINNERS) {
+    if (pipeline.scan().mode().dropsLosers()) {
       if (pushed && best == null && mayReorder && rows.end() - rows.first() == rows.count()) {
         Batch winners = losers.dropFrom(read(pipeline.yielded(), rows), rows);
         excluded += rows.count() - winners.rows();

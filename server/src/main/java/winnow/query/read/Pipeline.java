@@ -107,7 +107,7 @@ final class Pipeline {
 
   /** Whether it wants only winners in a stretch of keys that start with text, or the first few. */
   boolean pagesByKey() {
-    return scan.mode() == Plan.Mode.WINNERS
+    return scan.mode().dropsLosers()
         && keyPlace >= 0
         && TextRange.suits(scan.types().get(keyPlace))
         && (allowedKeys.isStretch() || (cutoff != null && cutoff.place() == keyPlace));

@@ -78,7 +78,7 @@ public record ReadPlan(
 
   static boolean mayPass(TimeSpan times, Plan.Scan scan, Pushdown pushdown) {
     for (Condition condition : pushdown.conditions()) {
-      if (scan.mode() == Plan.Mode.WINNERS
+      if (scan.mode().dropsLosers()
           && condition.column() == times.column()
           && condition instanceof Condition.OnLongs onTimes
           && !onTimes.passesAny(times.least(), times.greatest())) {

@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
@@ -22,6 +25,8 @@ import winnow.query.plan.Plan;
 import winnow.query.schedule.ReaderCores;
 import winnow.query.schedule.WorkKind;
 import winnow.rows.store.Store;
+import winnow.verdict.index.Supersessions;
+import winnow.verdict.shard.KeyLookup;
 
 /** A node's part in reading: it coordinates its own reads, and serves pages to anyone's. */
 public final class Reads {
@@ -59,17 +64,24 @@ public final class Reads {
 
   private final Shared shared;
   private final Holder holder;
+  private final KeyLookup keys;
   private final AtomicLong opened = new AtomicLong();
 
-  private Reads(Shared shared, Holder holder) {
+  private Reads(Shared shared, Holder holder, KeyLookup keys) {
+    this.keys = keys;
     this.holder = holder;
     this.shared = shared;
   }
 
   public static Reads start(
-      Host host, Ledger ledger, Store store, Workspace workspace, ReaderCores cores) {
+      Host host,
+      Ledger ledger,
+      Store store,
+      KeyLookup keys,
+      Workspace workspace,
+      ReaderCores cores) {
     Loop loop = host.loop("read");
-    Holder holder = Holder.start(host, ledger, store, workspace, cores, loop);
+    Holder holder = Holder.start(host, ledger, store, keys, workspace, cores, loop);
     Offers.serve(host, ledger.self());
     long rowPageBytes = workspace.memoryBytes() / ROW_PAGES_IN_WORKSPACE;
     long pageBytes = HeapShare.READ_PAGES.of(host);
@@ -90,7 +102,8 @@ public final class Reads {
             retries,
             directNodes,
             smallRows),
-        holder);
+        holder,
+        keys);
   }
 
   public Volumes volumes() {
@@ -101,6 +114,35 @@ public final class Reads {
     return holder.isScanning();
   }
 
+  /**
+   * The unexpired rows numbered below one watermark that were superseded from it up to a later one,
+   * which is at most the state's. There are no more of them than numbers in between.
+   */
+  public CompletableFuture<ReadPlan> superseded(
+      LedgerState state, long table, long from, long until) {
+    long floor = state.catalog().floorOf(table).at(until);
+    LongStream.Builder seqs = LongStream.builder();
+    LongStream.Builder extents = LongStream.builder();
+    IntStream.Builder offsets = IntStream.builder();
+    Consumer<Supersessions> take =
+        part -> {
+          for (int i = 0; i < part.size(); i++) {
+            if (floor <= part.seqs()[i] && part.seqs()[i] < from) {
+              seqs.add(part.seqs()[i]);
+              extents.add(part.extents()[i]);
+              offsets.add(part.offsets()[i]);
+            }
+          }
+        };
+    return keys.supersessions(
+            new Supersessions.Selector(table, new long[0], from, until), shared.loop, take)
+        .thenApply(
+            _ ->
+                new KeyLookup.Winners(
+                    seqs.build().toArray(), extents.build().toArray(), offsets.build().toArray()))
+        .thenCompose(rows -> ReadPlan.of(volumes(), state, until, table, rows));
+  }
+
   public RowFetch rowFetch() {
     return holder.rowFetch();
   }
@@ -109,6 +151,7 @@ public final class Reads {
   public @Nullable LocalScan scanHere(ReadPlan plan, Fragment fragment) {
     boolean suits =
         !(fragment.plan() instanceof Plan.Limit)
+            && fragment.scan().mode() != Plan.Mode.LATEST
             && shared.ledger.state().index() >= plan.ledgerIndex()
             && plan.parts().stream()
                 .allMatch(part -> part.holders().equals(List.of(shared.ledger.self())));

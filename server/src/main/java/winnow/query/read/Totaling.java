@@ -85,7 +85,7 @@ final class Totaling {
           (Plan.Aggregate)
               flat.map(_ -> below.input(), expr -> expr.substitute(below.outputs()::get));
     }
-    if (!(flat.input() instanceof Plan.Scan scan)) {
+    if (!(flat.input() instanceof Plan.Scan scan) || scan.mode() == Plan.Mode.UNCANCELLED) {
       return null;
     }
     Totaling totaling =
@@ -103,7 +103,8 @@ final class Totaling {
   }
 
   /** Null if the segment lacks the totals that it would take. */
-  @Nullable Found find(Segment segment) {
+  @Nullable Found find(
+      Segment segment, @Nullable OutdatedRows outdated, OutdatedTotals.OfSegment sums) {
     Set<Integer> read = new HashSet<>(columnsRead);
     List<Condition> tested = new ArrayList<>();
     RoaringBitmap omitted = new RoaringBitmap();
@@ -126,6 +127,13 @@ final class Totaling {
     if (winners == null || losers == null || !winners.sums(measures)) {
       return null;
     }
+    if (outdated != null) {
+      int[] current = omitted.stream().filter(row -> !outdated.contains(row)).toArray();
+      List<Batch> all = winners.read(tested, measures, current);
+      long rows = Totals.rowsOf(all);
+      List<Batch> latest = sums.correct(all, winners, measures, outdated);
+      return latest == null ? null : new Found(latest, rows - Totals.rowsOf(latest));
+    }
     int[] omittedLosers = RoaringBitmap.and(omitted, segment.losers()).toArray();
     List<Batch> groups = new ArrayList<>();
     if (mode != Plan.Mode.EXCLUDED) {
@@ -139,8 +147,7 @@ final class Totaling {
     } else if (tested.isEmpty()) {
       excluded = segment.losers().getLongCardinality() - omittedLosers.length;
     } else if (countsLosers) {
-      excluded =
-          losers.read(tested, List.of(), omittedLosers).stream().mapToLong(Totaling::rowsOf).sum();
+      excluded = Totals.rowsOf(losers.read(tested, List.of(), omittedLosers));
     }
     return new Found(groups, excluded);
   }
@@ -165,7 +172,7 @@ final class Totaling {
             columns.add(columnOf(state, groups));
           }
           sink.accept(new Batch(groups.rows(), columns));
-          passed += rowsOf(groups);
+          passed += Totals.rowsOf(List.of(groups));
         }
       }
       return new ScanStats(0, 1, segmentRows, 0, found.excluded, passed, 0);
@@ -217,9 +224,5 @@ final class Totaling {
       unseen = rows[group] == nulls[group] ? Vectors.mark(unseen, group, size) : unseen;
     }
     return new LongColumn(Vectors.longs(groups.column(ROWS + 1 + 2 * state.measure)), unseen, size);
-  }
-
-  private static long rowsOf(Batch groups) {
-    return Arrays.stream(Vectors.longs(groups.column(ROWS)), 0, groups.rows()).sum();
   }
 }

@@ -166,6 +166,7 @@ final class Turn {
     execution =
         joins == null ? open(shared.workspace(), fragment) : joins.openTurn(shared.workspace());
     try {
+      reserve(execution, shared.latest().heapBytes());
       pipeline = new Pipeline(fragment, execution, shared.workspace().memoryBytes());
     } catch (RuntimeException | StackOverflowError failure) {
       execution.close();
@@ -183,11 +184,14 @@ final class Turn {
   /** An execution that has reserved the fragment's own memory. */
   static Execution open(Workspace workspace, Fragment fragment) {
     Execution execution = workspace.open(fragment.bindings());
-    long bytes = fragment.sizeBytes();
+    reserve(execution, fragment.sizeBytes());
+    return execution;
+  }
+
+  private static void reserve(Execution execution, long bytes) {
     if (bytes > SMALL_REQUEST_BYTES && !execution.scratch().reserve().tryRequire(bytes)) {
       throw new WinnowException(SqlState.UNAVAILABLE, "its queries have no memory left");
     }
-    return execution;
   }
 
   /**

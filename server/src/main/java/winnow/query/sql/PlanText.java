@@ -26,6 +26,8 @@ import winnow.query.sql.rel.Rel;
 
 /** Writes a plan for EXPLAIN: one operator a line, each above its inputs. */
 public final class PlanText {
+  static final String REPLACED_VERSION = "_replaced_version";
+
   private static final int MAX_NAME_CHARS = 120;
   private static final int MAX_LISTED_VALUES = 10;
 
@@ -43,6 +45,7 @@ public final class PlanText {
       case Plan.Scan.EXCLUDED -> "_excluded";
       case Plan.Scan.WINNER_SEQ -> "_winner_seq";
       case Plan.Scan.DIFFERS, Plan.Scan.KEPT_DIFFERS -> "_differs";
+      case Plan.Scan.REPLACED_VERSION -> REPLACED_VERSION;
       case Plan.Scan.UNCOMPARED -> "_uncompared";
       case Plan.Scan.MAY_DIFFER -> "_may_differ";
       case Plan.Scan.EXTENT -> "_extent";

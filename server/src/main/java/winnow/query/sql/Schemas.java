@@ -21,7 +21,8 @@ public record Schemas(Catalog catalog, SystemTables system, ToLongFunction<Table
           || system.fields(schema, name) != null
           || (schema.equals("pg_catalog") && BuiltIns.oid(name) != null);
     }
-    return catalog.tables().containsKey(name)
+    Table table = catalog.tables().get(name);
+    return (table != null && (table.isVersioned() || !schema.equals("latest")))
         || (schema.equals("public")
             && (catalog.views().get(name) != null
                 || hasRelation("pg_catalog", name)

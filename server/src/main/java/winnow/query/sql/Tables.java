@@ -28,7 +28,17 @@ import winnow.query.sql.syntax.Tokens;
 /** Finds what a table's name stands for. */
 final class Tables {
   static final Map<String, Mode> MODES =
-      Map.of("public", Mode.WINNERS, "raw", Mode.RAW, "keys", Mode.KEYS, "excluded", Mode.EXCLUDED);
+      Map.of(
+          "public",
+          Mode.WINNERS,
+          "raw",
+          Mode.RAW,
+          "keys",
+          Mode.KEYS,
+          "excluded",
+          Mode.EXCLUDED,
+          "latest",
+          Mode.LATEST);
 
   private final BindingContext statement;
   private final Scope scope;
@@ -153,9 +163,21 @@ final class Tables {
   }
 
   private Rows scan(Table table, Mode mode, PastNames past) {
+    if (mode == Mode.LATEST && !table.isVersioned()) {
+      throw new WinnowException(
+          SqlState.UNDEFINED_TABLE,
+          "relation \"latest." + table.name() + "\" does not exist",
+          "Only a table that was made WITH (version_column = ...) has one.");
+    }
+    boolean showsReplaced =
+        table.isVersioned()
+            && past.columns(table).stream()
+                .noneMatch(own -> own.name().equals(PlanText.REPLACED_VERSION));
     List<Integer> added =
         switch (mode) {
-          case WINNERS -> List.of(Scan.SEQ);
+          case WINNERS ->
+              showsReplaced ? List.of(Scan.SEQ, Scan.REPLACED_VERSION) : List.of(Scan.SEQ);
+          case LATEST, UNCANCELLED -> List.of(Scan.SEQ);
           case RAW, KEYS -> List.of(Scan.SEQ, Scan.EXCLUDED);
           case EXCLUDED -> List.of(Scan.SEQ, Scan.WINNER_SEQ, Scan.DIFFERS);
         };
@@ -172,7 +194,7 @@ final class Tables {
     }
     for (int at = table.fields().size(); at < columns.size(); at++) {
       String name = PlanText.columnName(table, columns.get(at));
-      names.add(new Names.Column(name, variables.get(at), mode == Mode.WINNERS));
+      names.add(new Names.Column(name, variables.get(at), mode.dropsLosers()));
     }
     return new Rows(new Rel.Scan(table, mode, columns, variables), new Names(List.of(), names));
   }

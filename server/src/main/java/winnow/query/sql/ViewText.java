@@ -34,7 +34,7 @@ import winnow.query.sql.syntax.Tokens;
  */
 public final class ViewText {
   private static final String PUBLIC = "public";
-  private static final Set<String> SCHEMAS = Set.of(PUBLIC, "raw", "keys", "excluded");
+  private static final Set<String> SCHEMAS = Set.of(PUBLIC, "raw", "keys", "excluded", "latest");
   private static final String HIDDEN_COLUMN = "_seq";
 
   private final Catalog catalog;

@@ -1,10 +1,14 @@
 package winnow.rows.segment;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.roaringbitmap.BatchIterator;
+import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.DictColumn;
@@ -142,9 +146,61 @@ public final class Totals {
     if (rows.count() == 0) {
       return groups;
     }
-    int[] summed = measures.stream().mapToInt(Integer::intValue).toArray();
-    Omission omission = new Omission(valuesOf(rows), source.read(summed, rows, Supply.FRESH));
-    return omission.takeFrom(groups);
+    Omission omission = new Omission(measures.size());
+    omit(omission, measures, rows, _ -> true);
+    long left = rowsOf(groups) - rows.count();
+    List<Batch> rest = omission.takeFrom(groups);
+    if (rowsOf(rest) != left) {
+      throw lackRows();
+    }
+    return rest;
+  }
+
+  /** Adds rows that this table counts to an omission, or takes them back, by their offsets. */
+  public void omit(
+      Omission omission, List<Integer> measures, RoaringBitmap offsets, IntPredicate isAdded) {
+    int[] some = new int[Math.min(offsets.getCardinality(), Segment.WINDOW_ROWS)];
+    for (BatchIterator rest = offsets.getBatchIterator(); rest.hasNext(); ) {
+      int count = rest.nextBatch(some);
+      if (count > 0) {
+        omit(omission, measures, Selection.of(some, count), isAdded);
+      }
+    }
+  }
+
+  private void omit(
+      Omission omission, List<Integer> measures, Selection rows, IntPredicate isAdded) {
+    Batch numbers = source.read(Ints.toArray(measures), rows, Supply.FRESH);
+    omission.change(valuesOf(rows), numbers, row -> isAdded.test(rows.offsets()[row]));
+  }
+
+  /** The column whose values make the groups, or {@link #WHOLE}. */
+  public int by() {
+    return entry.by;
+  }
+
+  public int groups() {
+    return entry.groups;
+  }
+
+  /** About the size of a group's value, by the first few. */
+  public long valueBytes() {
+    Selection some = Selection.range(0, Math.min(entry.groups, MAX_PROBES));
+    Column values = columns.get(VALUE).read(some, Supply.FRESH);
+    return (values instanceof DictColumn ? DictColumn.plain(values) : values).sizeBytes()
+        / some.count();
+  }
+
+  /** How many rows some groups count. */
+  public static long rowsOf(List<Batch> groups) {
+    return groups.stream()
+        .mapToLong(
+            some -> Arrays.stream(((LongColumn) some.column(1)).values(), 0, some.rows()).sum())
+        .sum();
+  }
+
+  static RuntimeException lackRows() {
+    return SegmentFormat.damaged("its totals lack some of its rows");
   }
 
   private Column valuesOf(Selection rows) {

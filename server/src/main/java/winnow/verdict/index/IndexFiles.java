@@ -27,6 +27,10 @@ public record IndexFiles(Disk disk, String stem) {
     return FOLDER + "/" + stem + ".log";
   }
 
+  String supersessions() {
+    return FOLDER + "/" + stem + ".superseded";
+  }
+
   String run(int id) {
     return FOLDER + "/" + stem + "." + id + ".run";
   }

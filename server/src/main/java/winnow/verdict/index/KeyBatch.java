@@ -10,7 +10,6 @@ import winnow.base.row.BytesColumn;
  * cluster a piece has only a few rows, so nothing but the pieces' bounds is kept for each.
  */
 final class KeyBatch {
-  private static final int MAX_ROWS = 1 << 16;
   private static final int MAX_KEY_BYTES = 2 << 20;
 
   /** This many rows in a row that may be old may be a replay. */
@@ -56,12 +55,66 @@ final class KeyBatch {
     }
   }
 
+  private KeyBatch(KeyBatch same, BytesColumn keys) {
+    this.keys = keys;
+    pieces = same.pieces;
+    firstRows = same.firstRows;
+    offsets = same.offsets;
+    shared = same.shared;
+    hashes = same.hashes;
+    rose = same.rose;
+    passed = same.passed;
+  }
+
+  /** A row's key with its {@link VersionedKeys branch}, and the hash of that. */
+  record Branched(int row, byte[] key, long hash) {}
+
+  /** The batch with other keys for some ascending rows. This one is of no more use. */
+  KeyBatch with(List<Branched> changes) {
+    int[] old = keys.offsets();
+    int[] starts = new int[old.length];
+    byte[] data = new byte[keys.data().length + changes.size() * VersionedKeys.MAX_NUMBER_BYTES];
+    int from = 0;
+    for (Branched change : changes) {
+      int row = change.row;
+      copyKeys(from, row, data, starts);
+      System.arraycopy(change.key, 0, data, starts[row], change.key.length);
+      starts[row + 1] = starts[row] + change.key.length;
+      int base = VersionedKeys.baseEnd(change.key, 0, change.key.length);
+      for (int beside = row; beside < Math.min(rows(), row + 2); beside++) {
+        shared[beside] = (char) Math.min(shared[beside], base);
+      }
+      hashes[row] = change.hash;
+      from = row + 1;
+    }
+    copyKeys(from, rows(), data, starts);
+    return new KeyBatch(this, new BytesColumn(data, starts, null, rows()));
+  }
+
+  private void copyKeys(int from, int to, byte[] data, int[] starts) {
+    int[] old = keys.offsets();
+    System.arraycopy(keys.data(), old[from], data, starts[from], old[to] - old[from]);
+    for (int row = from, shift = starts[from] - old[from]; row < to; row++) {
+      starts[row + 1] = old[row + 1] + shift;
+    }
+  }
+
+  boolean isVersioned(int piece) {
+    int row = firstRows[piece];
+    return VersionedKeys.is(keys.data(), keys.offsets()[row], keys.offsets()[row + 1]);
+  }
+
+  long version(int row) {
+    return VersionedKeys.version(keys.data(), keys.offsets()[row], keys.offsets()[row + 1]);
+  }
+
   /** Unpacks pieces a batch at a time, so that little of a large round is unpacked at once. */
-  static void forEach(List<? extends HeldKeys> held, KeyHash hash, Consumer<KeyBatch> work) {
+  static void forEach(
+      List<? extends HeldKeys> held, KeyHash hash, int maxRows, Consumer<KeyBatch> work) {
     for (int first = 0, end = 0; first < held.size(); first = end) {
       int rows = 0;
       int keyBytes = 0;
-      for (; end < held.size() && rows < MAX_ROWS && keyBytes < MAX_KEY_BYTES; end++) {
+      for (; end < held.size() && rows < maxRows && keyBytes < MAX_KEY_BYTES; end++) {
         rows += held.get(end).rows();
         keyBytes += held.get(end).keyBytes();
       }

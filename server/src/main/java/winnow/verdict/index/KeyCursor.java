@@ -6,6 +6,7 @@ import static winnow.verdict.index.KeyLog.MAX_BLOCK_PAGES;
 import static winnow.verdict.index.KeyLog.PAGE_BYTES;
 import static winnow.verdict.index.KeyLog.pagesOf;
 
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import winnow.base.row.LittleEndian;
 
@@ -45,6 +46,10 @@ final class KeyCursor extends KeyBytes.Reader {
 
   long seq() {
     return seqBase + offset;
+  }
+
+  long version() {
+    return VersionedKeys.version(key, 0, keyLength);
   }
 
   int page() {
@@ -121,13 +126,15 @@ final class KeyCursor extends KeyBytes.Reader {
   }
 
   /**
-   * Moves to the record of the loaded block that has this key. Afterwards only the row's fields
-   * hold, and the cursor has to be loaded again.
+   * Moves to the record of the loaded block that has this key's identity. Afterwards only the row's
+   * fields and version hold, and the cursor has to be loaded again.
    *
    * <p>Keys are not put together on the way: it is enough to know how many leading bytes of each
    * equal the wanted key's.
    */
-  boolean find(long wantedTable, byte[] keys, int from, int to) {
+  boolean find(long wantedTable, byte[] keys, int from, int keyEnd) {
+    int to = VersionedKeys.identityEnd(keys, from, keyEnd);
+    keyLength = 0;
     int matched = 0;
     while (skipSharing(matched + 1)) {
       readRow();
@@ -142,11 +149,27 @@ final class KeyCursor extends KeyBytes.Reader {
         matched = shared + same;
       }
       at += rest;
-      if (matched == to - from && matched == shared + rest && table == wantedTable) {
+      if (matched == to - from && to < keyEnd) {
+        System.arraycopy(keys, from, key, 0, shared);
+        System.arraycopy(bytes, at - rest, key, shared, rest);
+        keyLength = shared + rest;
+        return findIdentity(wantedTable, keys, from, to);
+      } else if (matched == to - from && matched == shared + rest && table == wantedTable) {
         return true;
       }
     }
     return false;
+  }
+
+  /** From this record on. Only a whole key tells where its identity ends. */
+  private boolean findIdentity(long wantedTable, byte[] keys, int from, int to) {
+    while (table != wantedTable
+        || !Arrays.equals(key, 0, VersionedKeys.identityEnd(key, 0, keyLength), keys, from, to)) {
+      if (!nextInBlock()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Passes the next records of the block for as long as they begin with this much of the key. */

@@ -21,8 +21,13 @@ public final class KeyHash {
     return seed;
   }
 
+  /** The hash of a key's {@link VersionedKeys identity}. */
   long of(long table, byte[] data, int from, int length) {
-    long hash = (hasher.hashBytesToLong(data, from, length) ^ table) * 0x9E3779B97F4A7C15L;
+    return ofBytes(table, data, from, VersionedKeys.identityEnd(data, from, from + length));
+  }
+
+  private long ofBytes(long table, byte[] data, int from, int to) {
+    long hash = (hasher.hashBytesToLong(data, from, to - from) ^ table) * 0x9E3779B97F4A7C15L;
     return hash ^ (hash >>> 32);
   }
 
@@ -44,6 +49,6 @@ public final class KeyHash {
   }
 
   long place(long table, byte[] key, int length) {
-    return of(table, key, 0, length) >>> 32;
+    return ofBytes(table, key, 0, VersionedKeys.baseEnd(key, 0, length)) >>> 32;
   }
 }

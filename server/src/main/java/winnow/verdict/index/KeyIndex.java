@@ -10,9 +10,11 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.WinnowException;
+import winnow.verdict.index.VersionSearch.Goal;
 
 /**
  * The exact index of the winners in one range of hashes, on disk and within a memory budget.
@@ -30,6 +32,10 @@ public final class KeyIndex implements AutoCloseable {
   public static final long MERGE_STEP_MILLIS = 100;
 
   private static final int CHUNK_ROWS = 512;
+  private static final int BATCH_ROWS = 1 << 16;
+
+  /** An amendment takes several times the memory of another row while it is judged. */
+  private static final int AMENDED_BATCH_ROWS = 1 << 14;
 
   private final IndexFiles files;
   private final KeySource source;
@@ -37,6 +43,7 @@ public final class KeyIndex implements AutoCloseable {
   private final int fingerprintBits;
   private final long salt;
   private final KeyLog log;
+  private final SupersessionLog supersessions;
   private final Runs runs;
   private final Guard guard;
   private final Rising rising = new Rising();
@@ -44,6 +51,9 @@ public final class KeyIndex implements AutoCloseable {
   private final Search judging;
   private final Search fewKeys;
   private final Search manyKeys;
+  private final VersionSearch judgingVersions;
+  private final VersionSearch fewVersions;
+  private final VersionSearch manyVersions;
   private final Map<Long, Long> keysByTable = new ConcurrentSkipListMap<>();
 
   private volatile Budget budget;
@@ -74,6 +84,10 @@ public final class KeyIndex implements AutoCloseable {
     this.judging = new Search(guard, runs, log, hash);
     this.fewKeys = new Search(guard, runs, log, hash);
     this.manyKeys = new Search(guard, runs, log, hash);
+    this.judgingVersions = new VersionSearch(guard, runs, hash, bits, judging);
+    this.fewVersions = new VersionSearch(guard, runs, hash, bits, fewKeys);
+    this.manyVersions = new VersionSearch(guard, runs, hash, bits, manyKeys);
+    this.supersessions = new SupersessionLog(files.disk(), files.supersessions(), salt);
     this.upkeep = new Upkeep(guard, runs, log, judging, List.of(fewKeys, manyKeys));
   }
 
@@ -165,7 +179,7 @@ public final class KeyIndex implements AutoCloseable {
    * Judges rows. The caller has passed every earlier row of the range, and may pass any again.
    *
    * @param pieces in sequence order; the more at once, the fewer reads and waits for each row
-   * @param losers takes, in order, the number of each row whose key is held at a lower number
+   * @param losers takes the number of each row whose key is held at a lower number
    * @return the tables with a row that was passed before and has no winner at or below its number.
    *     Unless they were dropped, the index is then not of this sequence, and must not be used.
    */
@@ -174,6 +188,7 @@ public final class KeyIndex implements AutoCloseable {
     KeyBatch.forEach(
         pieces,
         hash,
+        batchRows(),
         batch -> judging.inTurn(() -> guard.unlocked(() -> judge(batch, losers, inconsistent))));
     return inconsistent;
   }
@@ -185,11 +200,14 @@ public final class KeyIndex implements AutoCloseable {
 
   /**
    * Takes in another index's {@link #winners} from {@link #judged} on. They are known to be first
-   * with their keys, so nothing is searched.
+   * with their keys, so nothing is searched, except for the rows that versions supersede.
    */
   public void adopt(Stretch winners) {
     KeyBatch.forEach(
-        winners.pieces(), hash, batch -> judging.inTurn(() -> guard.unlocked(() -> adopt(batch))));
+        winners.pieces(),
+        hash,
+        batchRows(),
+        batch -> judging.inTurn(() -> guard.unlocked(() -> adopt(batch))));
     advance(winners.endSeq());
   }
 
@@ -205,6 +223,45 @@ public final class KeyIndex implements AutoCloseable {
 
   /** As {@link #find(long, BytesColumn, int)}, for rows {@code [from, to)} in one search. */
   public List<@Nullable Winner> find(long table, BytesColumn keys, int from, int to) {
+    return find(table, keys, from, to, Sought.WINNER, Long.MAX_VALUE);
+  }
+
+  /** The same, for any row of each key. The latest is of those numbered below {@code endSeq}. */
+  public List<@Nullable Winner> find(
+      long table, BytesColumn keys, int from, int to, Sought sought, long endSeq) {
+    if (from == to
+        || !VersionedKeys.is(keys.data(), keys.offsets()[from], keys.offsets()[from + 1])) {
+      return findPlain(table, keys, from, to);
+    }
+    List<Goal> goals = new ArrayList<>(to - from);
+    for (int row = from; row < to; row++) {
+      goals.add(
+          sought == Sought.LATEST
+              ? new Goal(table, keys, row, Long.MAX_VALUE, endSeq)
+              : Goal.exact(table, keys, row));
+    }
+    VersionSearch versions = to - from <= FEW_KEYS ? fewVersions : manyVersions;
+    Search search = to - from <= FEW_KEYS ? fewKeys : manyKeys;
+    search.inTurn(() -> guard.unlocked(() -> versions.find(sought, goals)));
+    List<@Nullable Winner> found = new ArrayList<>(goals.size());
+    goals.forEach(goal -> found.add(goal.found));
+    return found;
+  }
+
+  /**
+   * Adds the wanted supersessions, all of whose causes it must have judged, or the first {@code
+   * most} or fewer. Returns the number below which it has added all.
+   */
+  public long supersessions(Supersessions.Selector wanted, int most, Supersessions.Builder into) {
+    return guard.watch(() -> supersessions.read(wanted, most, into));
+  }
+
+  /** A hash of what the rows {@code [fromSeq, untilSeq)} superseded, which is 0 for nothing. */
+  public long supersessionDigest(long fromSeq, long untilSeq) {
+    return guard.watch(() -> supersessions.digest(fromSeq, untilSeq));
+  }
+
+  private List<@Nullable Winner> findPlain(long table, BytesColumn keys, int from, int to) {
     Wanted wanted = new Wanted(to - from, fingerprintBits);
     int[] numbers = new int[to - from];
     guard.locked(
@@ -304,6 +361,7 @@ public final class KeyIndex implements AutoCloseable {
     guard.unlocked(
         () -> {
           log.sync();
+          supersessions.sync();
           named.forEach(Run::sync);
           files.syncFolder();
           manifest.write(files.disk(), files.manifest());
@@ -320,6 +378,7 @@ public final class KeyIndex implements AutoCloseable {
           upkeep.close();
           runs.close();
           log.close();
+          supersessions.close();
         });
   }
 
@@ -337,14 +396,17 @@ public final class KeyIndex implements AutoCloseable {
         named.stream().map(Run::shape).toList(),
         new TreeMap<>(keysByTable),
         rising.store(),
-        source.latest());
+        source.latest(),
+        supersessions.flush());
   }
 
   private void recover(Manifest manifest) {
     runs.open(manifest.runs(), manifest.indexedPage());
-    List<String> kept = new ArrayList<>(List.of(files.manifest(), files.log()));
+    List<String> kept =
+        new ArrayList<>(List.of(files.manifest(), files.log(), files.supersessions()));
     runs.list().forEach(run -> kept.add(run.name()));
     files.deleteIf(file -> !kept.contains(file));
+    supersessions.recover(manifest.supersessionPages(), manifest.judged());
     judged = manifest.judged();
     checkpointed = manifest.judged();
     keysByTable.putAll(manifest.keysByTable());
@@ -362,24 +424,50 @@ public final class KeyIndex implements AutoCloseable {
     screen(batch);
     Wanted suspects = batch.suspects(fingerprintBits);
     judging.find(suspects, batch.replayed());
-    enter(batch, Rulings.on(batch, suspects, judged, losers, inconsistent));
+    Rulings rulings = Rulings.on(batch, suspects, judged, losers, inconsistent);
+    List<KeyBatch.Branched> amendments =
+        rulings.laterVersions.isEmpty()
+            ? List.of()
+            : new VersionRulings(batch, suspects, rulings.laterVersions, judged, judgingVersions)
+                .rule(hash, losers, inconsistent, supersessions);
+    if (amendments.isEmpty()) {
+      enter(batch, rulings);
+    } else {
+      screen(
+          amendments.stream().mapToLong(KeyBatch.Branched::hash).toArray(),
+          new boolean[amendments.size()]);
+      rulings.add(amendments);
+      enter(batch.with(amendments), rulings);
+    }
+  }
+
+  private int batchRows() {
+    return supersessions.mayHaveCausesFrom(0) ? AMENDED_BATCH_ROWS : BATCH_ROWS;
   }
 
   private void adopt(KeyBatch batch) {
     if (batch.seq(0, 0) < judged) {
       throw new IllegalStateException("a key index was given winners that it has");
     }
-    screen(batch);
-    enter(batch, Rulings.allWin(batch));
+    if (IntStream.range(0, batch.pieces.size()).anyMatch(batch::isVersioned)) {
+      judge(batch, _ -> {}, new TreeSet<>());
+    } else {
+      screen(batch);
+      enter(batch, Rulings.allWin(batch));
+    }
   }
 
   private void screen(KeyBatch batch) {
     rising.raise(batch, budget.maximaBytes());
-    for (int from = 0; from < batch.rows(); from += CHUNK_ROWS) {
+    screen(batch.hashes, batch.passed);
+  }
+
+  /** Adds hashes to the filter, and notes which it may have had. */
+  private void screen(long[] hashes, boolean[] passed) {
+    for (int from = 0; from < hashes.length; from += CHUNK_ROWS) {
       int first = from;
-      int end = Math.min(batch.rows(), from + CHUNK_ROWS);
-      guard.locked(
-          () -> runs.filter().screen(batch.hashes, first, end, fingerprintBits, batch.passed));
+      int end = Math.min(hashes.length, from + CHUNK_ROWS);
+      guard.locked(() -> runs.filter().screen(hashes, first, end, fingerprintBits, passed));
     }
   }
 

@@ -16,6 +16,7 @@ import winnow.cluster.ledger.Bookmark;
  * @param indexedPage the runs have every key of the blocks before it
  * @param keysByTable how many keys the log holds, by table id
  * @param source an entry by which the ledger had numbered all rows below {@code judged}
+ * @param supersessionPages the length of the {@link SupersessionLog}
  */
 record Manifest(
     long hashSeed,
@@ -27,7 +28,8 @@ record Manifest(
     List<Run.Shape> runs,
     Map<Long, Long> keysByTable,
     Rising.Stored rising,
-    Bookmark source) {
+    Bookmark source,
+    int supersessionPages) {
   private static final Envelope<Manifest> FORMAT = new Envelope<>("key-index", 5, Manifest.class);
 
   static Manifest read(Disk disk, String name) {

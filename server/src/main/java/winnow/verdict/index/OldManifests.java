@@ -34,7 +34,8 @@ final class OldManifests {
           runs,
           keysByTable,
           rising == null ? Rising.Stored.NONE : rising,
-          Bookmark.NONE);
+          Bookmark.NONE,
+          0);
     }
   }
 

@@ -29,7 +29,14 @@ final class Outlines {
               data[key], starts[key], ends[key], data[key + 1], starts[key + 1], ends[key + 1]);
     }
     Arrays.sort(shared);
-    beginningBytes = Math.max(0, shared[shared.length / 2] - MARGIN_BYTES);
+    int length = shared[shared.length / 2] - MARGIN_BYTES;
+    for (int key = 0; key < data.length; key++) {
+      // Its record goes on after the identity, and must not be passed over for what follows.
+      if (VersionedKeys.is(data[key], starts[key], ends[key])) {
+        length = Math.min(length, ends[key] - starts[key]);
+      }
+    }
+    beginningBytes = Math.max(0, length);
     for (int key = 0; key < data.length; key++) {
       set(ending(data[key], starts[key], ends[key]));
       if (beginningBytes > 0 && ends[key] - starts[key] >= beginningBytes) {

@@ -15,9 +15,10 @@ import winnow.base.row.KeyEncoding;
  * So different keys stay different. The mark is a byte that UTF-8 never has.
  */
 public final class PackedKeys {
-  static final int MAX_BYTES = KeyEncoding.MAX_KEY_BYTES + 2;
+  static final int MAX_BYTES =
+      KeyEncoding.MAX_KEY_BYTES + VersionedKeys.HEADER_BYTES + 2 * VersionedKeys.MAX_NUMBER_BYTES;
 
-  private static final byte MARK = (byte) 0xF9;
+  static final byte MARK = (byte) 0xF9;
   private static final int GROUP = 16;
   private static final int MAX_GROUPS = 255;
   private static final long ONES = 0x0101010101010101L;
@@ -26,7 +27,12 @@ public final class PackedKeys {
 
   private PackedKeys() {}
 
-  /** Packs keys as {@link KeyEncoding} gives them. */
+  /** Packs keys as {@link KeyEncoding} gives them, as {@link VersionedKeys} if they end in one. */
+  public static BytesColumn of(BytesColumn keys, boolean versioned) {
+    return versioned ? packVersioned(keys) : of(keys);
+  }
+
+  /** The same, for a table without a version column. */
   public static BytesColumn of(BytesColumn keys) {
     byte[] data = keys.data();
     int[] starts = keys.offsets();
@@ -47,10 +53,11 @@ public final class PackedKeys {
     byte[] ordered = null;
     for (int row = 0; row < packed.size(); row++) {
       if (isMarked(packed, row)) {
-        ordered = ordered == null ? data.clone() : ordered;
-        int end = packed.offsets()[row + 1];
-        int groups = data[packed.offsets()[row] + 1] & MAX_GROUPS;
+        int start = packed.offsets()[row];
+        int end = VersionedKeys.baseEnd(data, start, packed.offsets()[row + 1]);
+        int groups = data[start + (end < packed.offsets()[row + 1] ? 2 : 1)] & MAX_GROUPS;
         for (int at = end - groups * Long.BYTES; at < end; at += Long.BYTES) {
+          ordered = ordered == null ? data.clone() : ordered;
           long pairs = Long.reverseBytes((long) LONGS.get(data, at));
           long digits =
               Long.compress(pairs, 0xF0 * ONES) << Integer.SIZE | Long.compress(pairs, 0x0F * ONES);
@@ -73,17 +80,42 @@ public final class PackedKeys {
         packed[at++] = MARK;
         packed[at++] = (byte) groups;
       }
-      int plain = keys.length(row) - groups * GROUP;
-      System.arraycopy(data, starts[row], packed, at, plain);
-      at += plain;
-      for (int from = starts[row] + plain; from < starts[row + 1]; from += GROUP) {
-        long first = values((long) LONGS.get(data, from));
-        LONGS.set(packed, at, first << 4 | values((long) LONGS.get(data, from + Long.BYTES)));
-        at += Long.BYTES;
-      }
+      at = putGroups(data, starts[row], starts[row + 1], groups, packed, at);
       ends[row + 1] = at;
     }
     return new BytesColumn(packed, ends, null, keys.size());
+  }
+
+  private static BytesColumn packVersioned(BytesColumn keys) {
+    byte[] data = keys.data();
+    int[] starts = keys.offsets();
+    byte[] packed =
+        new byte[starts[keys.size()] - starts[0] + (VersionedKeys.HEADER_BYTES + 1) * keys.size()];
+    int[] ends = new int[keys.size() + 1];
+    for (int row = 0; row < keys.size(); row++) {
+      int end = starts[row + 1] - Long.BYTES;
+      int groups = Math.min(VersionedKeys.MAX_GROUPS, groups(data, starts[row], end));
+      int at = ends[row];
+      packed[at] = MARK;
+      packed[at + 2] = (byte) groups;
+      at = putGroups(data, starts[row], end, groups, packed, at + VersionedKeys.HEADER_BYTES);
+      ends[row + 1] =
+          VersionedKeys.putVersion(packed, at, Long.reverseBytes((long) LONGS.get(data, end)));
+    }
+    return new BytesColumn(packed, ends, null, keys.size());
+  }
+
+  /** Writes bytes that end in so many groups of digits, and returns where it ended. */
+  private static int putGroups(byte[] data, int start, int end, int groups, byte[] out, int first) {
+    int plain = end - start - groups * GROUP;
+    System.arraycopy(data, start, out, first, plain);
+    int at = first + plain;
+    for (int from = start + plain; from < end; from += GROUP) {
+      long high = values((long) LONGS.get(data, from));
+      LONGS.set(out, at, high << 4 | values((long) LONGS.get(data, from + Long.BYTES)));
+      at += Long.BYTES;
+    }
+    return at;
   }
 
   private static boolean isMarked(BytesColumn keys, int row) {

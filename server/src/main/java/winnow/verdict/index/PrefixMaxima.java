@@ -60,12 +60,12 @@ final class PrefixMaxima {
   void raise(
       byte[] keys, int[] starts, char @Nullable [] shared, int from, int to, boolean[] rose) {
     for (int row = from; row < to; row++) {
-      int place = placeOf(keys, starts[row], length(starts, row));
+      int place = placeOf(keys, starts[row], length(keys, starts, row));
       if (place >= 0) {
         for (rose[row] = true; row + 1 < to && follows(keys, starts, shared, row + 1); ) {
           rose[++row] = true;
         }
-        set(place, Arrays.copyOfRange(keys, starts[row], starts[row] + length(starts, row)));
+        set(place, Arrays.copyOfRange(keys, starts[row], starts[row] + length(keys, starts, row)));
       }
     }
   }
@@ -125,12 +125,12 @@ final class PrefixMaxima {
   private boolean exceeds(byte[] keys, int[] starts, int row, int shared) {
     int before = starts[row - 1] + shared;
     return shared >= depth
-        && shared < length(starts, row)
+        && shared < length(keys, starts, row)
         && (before == starts[row] || (keys[starts[row] + shared] & 0xFF) > (keys[before] & 0xFF));
   }
 
   private static int shared(byte[] keys, int[] starts, int row) {
-    int limit = Math.min(length(starts, row), length(starts, row - 1));
+    int limit = Math.min(length(keys, starts, row), length(keys, starts, row - 1));
     return KeyBytes.shared(keys, starts[row], keys, starts[row - 1], limit);
   }
 
@@ -151,7 +151,8 @@ final class PrefixMaxima {
         maximum, 0, Math.min(depth, maximum.length), keys, from, from + Math.min(depth, length));
   }
 
-  private static int length(int[] starts, int row) {
-    return Math.min(MAX_KEY_BYTES, starts[row + 1] - starts[row]);
+  private static int length(byte[] keys, int[] starts, int row) {
+    return Math.min(
+        MAX_KEY_BYTES, VersionedKeys.identityEnd(keys, starts[row], starts[row + 1]) - starts[row]);
   }
 }

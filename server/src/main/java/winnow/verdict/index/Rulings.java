@@ -1,5 +1,7 @@
 package winnow.verdict.index;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 
@@ -14,6 +16,9 @@ final class Rulings {
   final int[] winners;
 
   int count;
+
+  /** The rows whose base an earlier row has, in order. {@link VersionRulings} rules on those. */
+  final List<VersionRulings.Row> laterVersions = new ArrayList<>();
 
   private final KeyBatch batch;
 
@@ -44,6 +49,22 @@ final class Rulings {
       }
     }
     return rulings;
+  }
+
+  /** Takes in more winners, which ascend. */
+  void add(List<KeyBatch.Branched> more) {
+    int old = count;
+    count += more.size();
+    for (int left = more.size(); left > 0; ) {
+      int row = more.get(left - 1).row();
+      if (old > 0 && winners[old - 1] > row) {
+        old--;
+        winners[old + left] = winners[old];
+      } else {
+        left--;
+        winners[old + left] = row;
+      }
+    }
   }
 
   /** Counts the winners, for each stretch of pieces of one table. */
@@ -80,10 +101,13 @@ final class Rulings {
       if (!found && seq >= judged) {
         winners[won++] = row;
         if (key != Wanted.NONE) {
-          suspects.found(key, seq, piece.extent(), batch.offsets[row]);
+          suspects.found(key, seq, piece.extent(), batch.offsets[row], batch.version(row));
         }
       } else if (!found || suspects.winnerSeq(key) > seq) {
         consistent = false;
+      } else if (suspects.winnerSeq(key) < seq && batch.isVersioned(position)) {
+        Winner self = new Winner(seq, piece.extent(), batch.offsets[row], batch.version(row));
+        laterVersions.add(new VersionRulings.Row(table, row, key, self));
       } else if (suspects.winnerSeq(key) < seq) {
         losers.accept(seq);
       }

@@ -15,7 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * other.
  */
 final class Search {
-  private static final int KEYS_PER_LOCK = 512;
+  static final int KEYS_PER_LOCK = 512;
 
   /** A first touch of the log's mapping costs several calls, so only so many reads repay it. */
   private static final int MAPPED_BLOCKS = 64;
@@ -205,11 +205,12 @@ final class Search {
   private void matchBlock(Wanted wanted) {
     Outlines outlines = wanted.outlines();
     while (at.nextInBlock()) {
-      if (!outlines.mayBegin(at.key, at.keyLength)) {
+      int length = VersionedKeys.identityEnd(at.key, 0, at.keyLength);
+      if (!outlines.mayBegin(at.key, length)) {
         at.skipAllSharing(outlines.beginningBytes);
         continue;
       }
-      if (!outlines.mayEnd(at.key, at.keyLength)) {
+      if (!outlines.mayEnd(at.key, length)) {
         continue;
       }
       long keyHash = hash.of(at.table, at.key, 0, at.keyLength);

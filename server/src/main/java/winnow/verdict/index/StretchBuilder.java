@@ -68,8 +68,8 @@ final class StretchBuilder {
       keys = Arrays.copyOf(keys, end * 2);
     }
     System.arraycopy(record.key, 0, keys, starts[rows], record.keyLength);
+    starts[rows + 1] = VersionedKeys.dropBranch(keys, starts[rows], end);
     offsets[rows++] = record.offset;
-    starts[rows] = end;
   }
 
   private long sizeBytes() {

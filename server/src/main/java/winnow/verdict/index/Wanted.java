@@ -29,6 +29,7 @@ final class Wanted {
   private final long[] seqs;
   private final long[] extents;
   private final int[] offsets;
+  private final long[] versions;
   private final int[] pages;
   private int count;
   private @Nullable Outlines outlines;
@@ -47,6 +48,7 @@ final class Wanted {
     seqs = new long[capacity];
     extents = new long[capacity];
     offsets = new int[capacity];
+    versions = new long[capacity];
     pages = new int[capacity];
     Arrays.fill(seqs, NONE);
   }
@@ -88,7 +90,7 @@ final class Wanted {
       for (int key = 0; key < count; key++) {
         data[key] = columns[key].data();
         starts[key] = columns[key].offsets()[rows[key]];
-        ends[key] = columns[key].offsets()[rows[key] + 1];
+        ends[key] = identityEnd(key);
       }
       outlines = new Outlines(data, starts, ends);
     }
@@ -114,7 +116,7 @@ final class Wanted {
   }
 
   @Nullable Winner winner(int key) {
-    return isFound(key) ? new Winner(seqs[key], extents[key], offsets[key]) : null;
+    return isFound(key) ? new Winner(seqs[key], extents[key], offsets[key], versions[key]) : null;
   }
 
   /** Of the block in which a key was found. */
@@ -123,11 +125,12 @@ final class Wanted {
   }
 
   void found(int key, KeyCursor record) {
-    found(key, record.seq(), record.extent, record.offset);
+    found(key, record.seq(), record.extent, record.offset, record.version());
     pages[key] = record.page();
   }
 
-  void found(int key, long seq, long extent, int offset) {
+  void found(int key, long seq, long extent, int offset, long version) {
+    versions[key] = version;
     seqs[key] = seq;
     extents[key] = extent;
     offsets[key] = offset;
@@ -152,6 +155,16 @@ final class Wanted {
     int[] starts = columns[key].offsets();
     return tables[key] == table
         && Arrays.equals(
-            columns[key].data(), starts[rows[key]], starts[rows[key] + 1], data, from, to);
+            columns[key].data(),
+            starts[rows[key]],
+            identityEnd(key),
+            data,
+            from,
+            VersionedKeys.identityEnd(data, from, to));
+  }
+
+  private int identityEnd(int key) {
+    int[] starts = columns[key].offsets();
+    return VersionedKeys.identityEnd(columns[key].data(), starts[rows[key]], starts[rows[key] + 1]);
   }
 }

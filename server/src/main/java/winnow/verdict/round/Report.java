@@ -74,12 +74,26 @@ public sealed interface Report {
    * @param hashFrom with {@code hashTo}, exactly one range of the round's key map
    * @param rows how many of the round's rows fall in that range
    * @param losers sequence numbers of the losing rows, less the round's first
+   * @param supersessions a hash of which rows those of the range superseded, or 0 if none
    */
-  record Verdict(int node, long round, long hashFrom, long hashTo, int rows, RoaringBitmap losers)
+  record Verdict(
+      int node,
+      long round,
+      long hashFrom,
+      long hashTo,
+      int rows,
+      RoaringBitmap losers,
+      long supersessions)
       implements Report {
+    /** For rows that superseded none. */
+    public Verdict(
+        int node, long round, long hashFrom, long hashTo, int rows, RoaringBitmap losers) {
+      this(node, round, hashFrom, hashTo, rows, losers, 0);
+    }
+
     /** The same answer, from another copy. */
     Verdict from(int other) {
-      return new Verdict(other, round, hashFrom, hashTo, rows, losers);
+      return new Verdict(other, round, hashFrom, hashTo, rows, losers, supersessions);
     }
   }
 }

@@ -135,6 +135,9 @@ final class VerdictTally {
 
   private static boolean agree(Verdict a, Verdict b) {
     return a == b
-        || (a.hashTo() == b.hashTo() && a.rows() == b.rows() && a.losers().equals(b.losers()));
+        || (a.hashTo() == b.hashTo()
+            && a.rows() == b.rows()
+            && a.supersessions() == b.supersessions()
+            && a.losers().equals(b.losers()));
   }
 }

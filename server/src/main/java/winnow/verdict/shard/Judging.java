@@ -2,6 +2,8 @@ package winnow.verdict.shard;
 
 import io.micrometer.core.instrument.Gauge;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.BytesColumn;
@@ -9,14 +11,18 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.overlay.Routes;
 import winnow.rows.store.Store;
+import winnow.verdict.index.Sought;
+import winnow.verdict.index.Supersessions;
 import winnow.verdict.round.Reports;
 
 /** One node's part in giving every row its verdict. */
 public final class Judging implements KeyLookup {
   private final Shards shards;
   private final Lookups lookups;
+  private final SupersessionReads supersessions;
 
-  private Judging(Shards shards, Lookups lookups) {
+  private Judging(Shards shards, Lookups lookups, SupersessionReads supersessions) {
+    this.supersessions = supersessions;
     this.shards = shards;
     this.lookups = lookups;
   }
@@ -38,7 +44,7 @@ public final class Judging implements KeyLookup {
     new KeySupply(context, reader, shards).start();
     new Placer(context, host.loop("judge-placer")).start();
     Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());
-    return new Judging(shards, lookups);
+    return new Judging(shards, lookups, SupersessionReads.start(context, shards));
   }
 
   /** How many of this node's copies have not reached the watermark since they were opened. */
@@ -48,7 +54,13 @@ public final class Judging implements KeyLookup {
 
   @Override
   public CompletableFuture<Winners> find(
-      LedgerState state, long watermark, long table, BytesColumn keys) {
-    return lookups.find(state, watermark, table, keys);
+      LedgerState state, long watermark, long table, BytesColumn keys, Sought sought) {
+    return lookups.find(state, watermark, table, keys, sought);
+  }
+
+  @Override
+  public CompletableFuture<?> supersessions(
+      Supersessions.Selector wanted, Executor executor, Consumer<Supersessions> parts) {
+    return supersessions.read(wanted, executor, parts);
   }
 }

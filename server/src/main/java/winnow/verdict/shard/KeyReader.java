@@ -10,6 +10,7 @@ import winnow.base.row.KeyEncoding;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.rows.store.Copy;
@@ -34,12 +35,7 @@ record KeyReader(Store store) {
 
   /** The keys of a slice's rows at offsets {@code [first, end)}, packed for each crew. */
   List<List<byte[]>> split(
-      LedgerState state,
-      Round.Slice slice,
-      int first,
-      int end,
-      List<Integer> key,
-      KeyLayout layout) {
+      LedgerState state, Round.Slice slice, int first, int end, Extent extent, KeyLayout layout) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
     List<List<byte[]>> byCrew = new ArrayList<>();
     layout.crews().forEach(_ -> byCrew.add(new ArrayList<>(0)));
@@ -50,7 +46,12 @@ record KeyReader(Store store) {
         copy -> {
           for (int from = first, to; from < end; from = to) {
             BytesColumn keys =
-                keys(copy, key, from, end - from <= CHUNK_ROWS ? end : chunkEnd(from, end));
+                keys(
+                    copy,
+                    extent.key(),
+                    extent.versioned(),
+                    from,
+                    end - from <= CHUNK_ROWS ? end : chunkEnd(from, end));
             layout.pack(hash, slice.table(), keys, from, byCrew);
             to = from + keys.size();
           }
@@ -83,7 +84,7 @@ record KeyReader(Store store) {
               return new Stretch(pieces, seqs.seqAt(from));
             }
             int most = Math.min(chunkEnd(from, end), from + Math.max(firstRows, from - first));
-            BytesColumn keys = keys(copy, span.key(), from, most);
+            BytesColumn keys = keys(copy, span.key(), span.versioned(), from, most);
             to = from + rowsWithin(hash, span, range, keys, maxBytes);
             for (KeyPiece piece :
                 select(hash, span, range, from, keys, seqs.seqs(from, to), losers)) {
@@ -150,11 +151,12 @@ record KeyReader(Store store) {
   }
 
   /** Those of rows {@code [from, to)}, or of the first few if they are long. */
-  private static BytesColumn keys(Copy copy, List<Integer> key, int from, int to) {
+  private static BytesColumn keys(
+      Copy copy, List<Integer> key, boolean versioned, int from, int to) {
     int[] columns = new int[key.size()];
     Arrays.setAll(columns, key::get);
     return PackedKeys.of(
-        KeyEncoding.encode(copy.rows().readWithin(columns, from, to, CHUNK_BYTES)));
+        KeyEncoding.encode(copy.rows().readWithin(columns, from, to, CHUNK_BYTES)), versioned);
   }
 
   private <T> T withCopy(LedgerState state, long table, long extent, Function<Copy, T> work) {

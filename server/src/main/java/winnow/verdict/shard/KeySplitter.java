@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Loop;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 
@@ -30,10 +31,11 @@ final class KeySplitter {
 
   /** The keys of a slice, packed for each crew of a layout. */
   CompletableFuture<List<List<byte[]>>> split(
-      LedgerState state, Round.Slice slice, List<Integer> key, KeyLayout layout) {
+      LedgerState state, Round.Slice slice, Extent extent, KeyLayout layout) {
     if (slice.rows() <= PART_ROWS) {
       return CompletableFuture.supplyAsync(
-          () -> reader.split(state, slice, slice.from(), slice.to(), key, layout), Runnable::run);
+          () -> reader.split(state, slice, slice.from(), slice.to(), extent, layout),
+          Runnable::run);
     }
     int partRows = Math.max(PART_ROWS, Math.ceilDiv(slice.rows(), helpers.size()));
     CompletableFuture<List<List<byte[]>>> whole = null;
@@ -43,7 +45,7 @@ final class KeySplitter {
       int end = to;
       turn = (turn + 1) % helpers.size();
       var part =
-          helpers.get(turn).submit(() -> reader.split(state, slice, first, end, key, layout));
+          helpers.get(turn).submit(() -> reader.split(state, slice, first, end, extent, layout));
       whole = whole == null ? part : whole.thenCombine(part, KeySplitter::join);
     }
     return Objects.requireNonNull(whole);

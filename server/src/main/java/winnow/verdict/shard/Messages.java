@@ -4,13 +4,16 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.BytesColumn;
 import winnow.cluster.ledger.Bookmark;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.KeyPack;
+import winnow.verdict.index.Sought;
 import winnow.verdict.index.Stretch;
+import winnow.verdict.index.Supersessions;
 
 /** What the judging parts of different nodes say to each other. */
 final class Messages {
@@ -106,8 +109,10 @@ final class Messages {
    * An extent's raw rows with numbers in {@code [firstSeq, endSeq)}.
    *
    * @param key positions of the key's columns
+   * @param versioned whether the last of them is a version
    */
-  record Span(long table, long extent, List<Integer> key, long firstSeq, long endSeq) {}
+  record Span(
+      long table, long extent, List<Integer> key, boolean versioned, long firstSeq, long endSeq) {}
 
   /**
    * Asks a holder for the keys of a span that fall in a range.
@@ -142,8 +147,22 @@ final class Messages {
   /** Winners in the history up to that entry, without those of tables that were dropped by then. */
   record Donation(Bookmark source, Stretch stretch) {}
 
-  /** Looks up keys that all fall in one range. */
-  record FindWinners(HashRange range, long watermark, long table, BytesColumn keys)
+  /** Asks a node for supersessions in some ranges, up to about {@code most} of them. */
+  record ReadSupersessions(List<HashRange> ranges, Supersessions.Selector wanted, int most)
+      implements Request<Supersessions> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /**
+   * Looks up keys that all fall in one range.
+   *
+   * @param other what is sought, if not the winners
+   */
+  record FindWinners(
+      HashRange range, long watermark, long table, BytesColumn keys, @Nullable Sought other)
       implements Request<KeyLookup.Winners> {
     @Override
     public Lane lane() {

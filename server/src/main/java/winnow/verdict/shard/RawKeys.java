@@ -141,7 +141,8 @@ final class RawKeys {
     long share = Math.max(MIN_READ_BYTES, stepBytes / begun);
     cursor.readBytes = Math.clamp(cursor.readBytes, share, stepBytes);
     Span all = cursor.source.span();
-    Span rest = new Span(all.table(), all.extent(), all.key(), cursor.readUntil, endSeq);
+    Span rest =
+        new Span(all.table(), all.extent(), all.key(), all.versioned(), cursor.readUntil, endSeq);
     ReadKeys request = new ReadKeys(state.index(), rest, range, cursor.readBytes);
     return CatchUp.firstOf(
         context,

@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.row.SqlState;
+import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
@@ -152,6 +153,13 @@ final class Shard {
       LOG.error("key shard {} was outvoted in round {}, and will be rebuilt", name.stem(), round);
       emptiedAtRound = state.order().nextRound();
       indexManager.empty();
+      if (state.catalog().tables().values().stream().anyMatch(Table::isVersioned)) {
+        state
+            .cluster()
+            .members()
+            .keySet()
+            .forEach(node -> context.network().send(node, new ForgetSupersessions()));
+      }
     }
   }
 
@@ -243,6 +251,9 @@ final class Shard {
           while (seq >= batch.get(at[0]).round.endSeq()) {
             at[0]++;
           }
+          while (seq < batch.get(at[0]).round.firstSeq()) {
+            at[0]--;
+          }
           losers[at[0]].add((int) (seq - batch.get(at[0]).round.firstSeq()));
         };
     for (long table : index.judge(pieces, lose)) {
@@ -254,11 +265,11 @@ final class Shard {
     }
     index.advance(batch.getLast().round.endSeq());
     for (int i = 0; i < losers.length && indexManager.index() == index; i++) {
-      report(batch.get(i), losers[i]);
+      report(index, batch.get(i), losers[i]);
     }
   }
 
-  private void report(Work work, RoaringBitmap losers) {
+  private void report(KeyIndex index, Work work, RoaringBitmap losers) {
     int rows = 0;
     for (HeldKeys piece : work.pieces) {
       rows += piece.rows();
@@ -268,7 +279,13 @@ final class Shard {
         .reports()
         .submit(
             new Report.Verdict(
-                context.self(), work.round.number(), range.from(), range.to(), rows, losers));
+                context.self(),
+                work.round.number(),
+                range.from(),
+                range.to(),
+                rows,
+                losers,
+                index.supersessionDigest(work.round.firstSeq(), work.round.endSeq())));
   }
 
   private void fetch(LedgerState state, KeyIndex index) {

@@ -217,7 +217,7 @@ final class Shuffle {
       if (extent == null) {
         continue;
       }
-      var split = splitter.split(state, slice, extent.key(), bill.layout);
+      var split = splitter.split(state, slice, extent, bill.layout);
       if (split.state() == Future.State.SUCCESS) {
         consign(bill.round, ofSlice, split.resultNow(), ready);
       } else {

@@ -53,11 +53,14 @@ record Source(Span span, List<Integer> holders) {
   }
 
   private static Source of(Extent log, long firstSeq, long endSeq) {
-    return new Source(new Span(log.table(), log.id(), log.key(), firstSeq, endSeq), log.holders());
+    return new Source(
+        new Span(log.table(), log.id(), log.key(), log.versioned(), firstSeq, endSeq),
+        log.holders());
   }
 
   private static Source of(Table table, Frozen segment, long firstSeq, long endSeq) {
-    Span span = new Span(table.id(), segment.id(), table.key(), firstSeq, endSeq);
+    Span span =
+        new Span(table.id(), segment.id(), table.key(), table.isVersioned(), firstSeq, endSeq);
     return new Source(span, segment.holders());
   }
 }

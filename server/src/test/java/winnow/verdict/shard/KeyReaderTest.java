@@ -48,7 +48,7 @@ class KeyReaderTest {
     try (Segment segment = freeze(keys)) {
       KeyReader reader = new KeyReader(new OneCopy(segment));
       for (long seq = 0; seq < rows; ) {
-        Span rest = new Span(1, 1, List.of(0), seq, rows);
+        Span rest = new Span(1, 1, List.of(0), false, seq, rows);
         Stretch step =
             reader.read(LedgerState.EMPTY, rest, new HashRange(0, KeyMap.HASH_SPACE), maxBytes);
         assertThat(step.endSeq()).isGreaterThan(seq);

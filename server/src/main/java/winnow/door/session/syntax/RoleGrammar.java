@@ -125,9 +125,9 @@ record RoleGrammar(Tokens in) {
         && !in.peek(1).is("from")) {
       throw in.unsupportedHere("a privilege ON ", "Privileges are on tables and views.");
     }
-    if ((in.sees("raw") || in.sees("excluded")) && in.peek(1).is(".")) {
+    if ((in.sees("raw") || in.sees("excluded") || in.sees("latest")) && in.peek(1).is(".")) {
       throw Tokens.unsupported(
-          "a privilege on raw or excluded rows alone",
+          "a privilege on raw, excluded or latest rows alone",
           "SELECT on a table includes them. Otherwise, grant it on a view of them.");
     }
     return in.shortList(in::relation);

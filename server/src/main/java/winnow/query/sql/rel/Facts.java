@@ -49,7 +49,7 @@ public final class Facts {
         int at = scan.variables().indexOf(variable);
         int column = at < 0 ? 0 : scan.columns().get(at);
         yield at >= 0
-            && (column < 0
+            && ((column < 0 && column != Plan.Scan.REPLACED_VERSION)
                 || scan.table().key().contains(column)
                 || scan.table().fields().get(column).notNull());
       }

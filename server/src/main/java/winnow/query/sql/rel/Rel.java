@@ -36,8 +36,8 @@ public sealed interface Rel {
       implements Rel {
     /** The variables that tell its rows apart, if it has any. */
     public List<Ref> key() {
-      return mode == Plan.Mode.WINNERS
-          ? table.key().stream().map(variables::get).toList()
+      return mode.dropsLosers()
+          ? mode.keyOf(table).stream().map(variables::get).toList()
           : List.of(variables.get(columns.indexOf(Plan.Scan.SEQ)));
     }
   }
