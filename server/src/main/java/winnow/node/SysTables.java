@@ -27,6 +27,7 @@ import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Segments;
 import winnow.cluster.ledger.Volumes;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.RowFloor;
@@ -56,7 +57,12 @@ final class SysTables {
       long covered,
       long excluded,
       RowFloor floor,
-      long forgotten) {}
+      long forgotten,
+      ClosedPeriod closed) {
+    boolean isOpen() {
+      return closed.closings().isEmpty();
+    }
+  }
 
   private record NodeRow(Member member, long extents, long rows, long keyRanges) {}
 
@@ -135,7 +141,11 @@ final class SysTables {
             .number("named_since", TableRow::namedSince)
             .number("floor", t -> t.floor.seq())
             .number("expired_rows", t -> t.floor.expired().rows())
-            .number("forgotten_rows", TableRow::forgotten),
+            .number("forgotten_rows", TableRow::forgotten)
+            .text(
+                "closed_column",
+                t -> t.isOpen() ? "" : t.table.fields().get(t.closed.column()).name())
+            .text("closed_before", t -> t.isOpen() ? "" : t.closed.text(t.table, t.closed.bound())),
         Listing.streaming("sys.extents", (state, _) -> extents(state, volumes))
             .number("id", ExtentRow::id)
             .relation("table_name", ExtentRow::table)
@@ -231,7 +241,8 @@ final class SysTables {
             + logs.stream().mapToLong(log -> log.losers().getCardinality()).sum()
             - floor.expired().losers(),
         floor,
-        frozen.rows() - kept.rows());
+        frozen.rows() - kept.rows(),
+        state.catalog().closedOf(table.id()));
   }
 
   private static Stream<ExtentRow> extents(LedgerState state, Volumes volumes) {

@@ -1,6 +1,5 @@
 package winnow.lab.promises;
 
-import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Endpoints;
@@ -25,12 +23,7 @@ import winnow.lab.promises.Findings.Promise;
  */
 final class ExpiringTable {
   private static final String EXPIRED = "72000";
-  private static final long VISIT_NANOS = 3_000_000_000L;
   private static final int MOST_ROWS = 60;
-
-  private interface Step {
-    void take(Link link, SplittableRandom random) throws SQLException;
-  }
 
   private final History history;
   private final Endpoints endpoints;
@@ -55,21 +48,9 @@ final class ExpiringTable {
   }
 
   void start(Clients clients, SplittableRandom random) {
-    List<Step> steps = List.of(this::feed, this::feed, this::expire, this::read, this::read);
-    steps.forEach(step -> clients.add("expiry", random.split(), 200, (_, own) -> visit(step, own)));
-  }
-
-  private void visit(Step step, SplittableRandom random) {
-    List<Integer> nodes = new ArrayList<>(IntStream.range(0, endpoints.size()).boxed().toList());
-    Collections.shuffle(nodes, random);
-    try (Link link = Link.toNext(history, Promise.EXPIRY_IS_EXACT, endpoints, nodes)) {
-      for (long start = System.nanoTime(); System.nanoTime() - start < VISIT_NANOS; ) {
-        step.take(link, random);
-        Pause.millis(random.nextInt(150));
-      }
-    } catch (SQLException recordedOrNeverSent) {
-      // The next visit goes to another node.
-    }
+    new Visits(history, endpoints, Promise.EXPIRY_IS_EXACT)
+        .start(
+            clients, random, List.of(this::feed, this::feed, this::expire, this::read, this::read));
   }
 
   /** Half of its keys are old. It then asks which of its rows won, before they can expire. */
@@ -149,18 +130,14 @@ final class ExpiringTable {
         };
     Link.require(
         link.probe(sql, mayBeRefused ? Set.of(Link.DONE, EXPIRED) : Set.of(Link.DONE), read));
-    return rows.stream().map(ExpiringTable::numbers).toList();
-  }
-
-  private static long[] numbers(String row) {
-    return Splitter.on('|').splitToStream(row).mapToLong(Long::parseLong).toArray();
+    return rows.stream().map(Visits::numbers).toList();
   }
 
   /** Judges the record, once the clients have stopped, and says how much it had. */
   String finish(Client client) throws SQLException {
     List<ExpiryRecord.KeptKey> kept =
         client.rows("SELECT _seq, id, _excluded::int FROM keys." + table + " ORDER BY 1").stream()
-            .map(ExpiringTable::numbers)
+            .map(Visits::numbers)
             .map(row -> new ExpiryRecord.KeptKey(row[0], row[1], row[2] == 1))
             .toList();
     return record.judge(kept);

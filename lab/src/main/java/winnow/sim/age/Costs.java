@@ -152,7 +152,8 @@ record Costs(
     long nanos = 0;
     int fetches = 0;
     for (int i = 0; i < DAYS_PLANNED; i++) {
-      long day = (2L * i + 1) * years.day() / (2 * DAYS_PLANNED);
+      long day =
+          years.firstDay() + (2L * i + 1) * (years.day() - years.firstDay()) / (2 * DAYS_PLANNED);
       Expr onDay =
           Typing.call("=", List.of(new Expr.Ref(0, Type.DATE), Expr.Literal.of(day, Type.DATE)));
       Plan.Scan scan = new Plan.Scan(table, Plan.Mode.WINNERS, List.of(1), onDay);

@@ -22,10 +22,15 @@ public final class SimulateAge implements Runnable {
   @Option(names = "--seed", description = "Chooses the nodes that are lost.")
   long seed = 1;
 
+  @Option(
+      names = "--closing",
+      description = "Tables close a day after one more, and expire after five.")
+  boolean closing;
+
   @Override
   public void run() {
     System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
-    Years years = new Years(Life.FULL, seed);
+    Years years = new Years(closing ? Life.FULL.closing() : Life.FULL, seed);
     int groups = years.state().cluster().seats().groups().size();
     List<Costs> costs = new ArrayList<>();
     for (int age : new TreeSet<>(ages)) {

@@ -9,16 +9,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
+import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.ArchiveCommand;
 import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.ClosingCommand;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.OrderCommand;
@@ -26,6 +33,8 @@ import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.rows.repair.RepairPlanner;
 import winnow.rows.repair.VolumePlan;
 import winnow.rows.store.SeatPlan;
@@ -48,6 +57,9 @@ final class Years {
   /** What the holders have on their disks. */
   private final Map<Volume, SegmentList> lists = new HashMap<>();
 
+  /** The watermark at the end of each day. */
+  private final List<Long> ends = new ArrayList<>();
+
   private LedgerState state = LedgerState.EMPTY;
   private int day;
   private int turn;
@@ -65,7 +77,10 @@ final class Years {
     List<Field> fields =
         List.of(new Field("id", Type.INT8, true), new Field("day", Type.DATE, false));
     for (int table = 0; table < life.tables(); table++) {
-      tables.add(commit(new CatalogCommand.CreateTable("t" + table, fields, List.of(0))));
+      tables.add(
+          commit(
+              new CatalogCommand.CreateTable(
+                  "t" + table, fields, life.closes() ? List.of(0, 1) : List.of(0))));
     }
   }
 
@@ -75,6 +90,11 @@ final class Years {
 
   int day() {
     return day;
+  }
+
+  /** The first day whose rows have not expired. */
+  int firstDay() {
+    return life.closes() ? Math.max(0, day - Life.KEPT_DAYS) : 0;
   }
 
   int replaced() {
@@ -97,6 +117,9 @@ final class Years {
         writeHeavily();
       }
       tables.forEach(this::archive);
+      if (life.closes()) {
+        closeAndExpire();
+      }
       if (day % WEEK == WEEK - 1) {
         replaceNode();
       }
@@ -138,7 +161,10 @@ final class Years {
 
   private void numberAndCover(List<OrderCommand.Length> lengths) {
     commit(new OrderCommand.Advance(List.of(), lengths));
-    RoaringBitmap losers = RoaringBitmap.bitmapOf(random.nextInt(Life.SLOW_ROWS_EACH_DAY));
+    cover(RoaringBitmap.bitmapOf(random.nextInt(Life.SLOW_ROWS_EACH_DAY)));
+  }
+
+  private void cover(RoaringBitmap losers) {
     var coverage = new OrderCommand.Coverage(state.order().firstUncoveredRound(), losers);
     commit(new OrderCommand.Advance(List.of(coverage), List.of()));
   }
@@ -156,6 +182,64 @@ final class Years {
         (plan = VolumePlan.next(state.extents(), table, life.volumeSegments())) != null; ) {
       commit(plan.command(plan.holders()));
       lists.put(state.extents().archiveOf(table).volumes().getLast(), plan.list());
+    }
+  }
+
+  private void closeAndExpire() {
+    ends.add(state.watermark());
+    long floor = day < Life.KEPT_DAYS ? 0 : ends.get(day - Life.KEPT_DAYS);
+    List<CatalogCommit.Step> steps = new ArrayList<>();
+    for (long table : tables) {
+      commit(new ClosingCommand.CloseBefore(table, 1, day));
+      steps.add(
+          new CatalogCommit.Step(
+              new LifetimeCommand.Expire(table, floor, RowFloor.NONE.expired()), null));
+    }
+    // One row gives the floors their number.
+    long marker = open(0, turn);
+    var joint =
+        new OrderCommand.Joint(
+            List.of(new OrderCommand.Length(marker, 1)), new CatalogCommit(steps, List.of()));
+    commit(
+        new OrderCommand.Cut(
+            List.of(), new OrderCommand.Numbering(List.of(), List.of(joint), Long.MAX_VALUE), 0));
+    cover(new RoaringBitmap());
+    freeze(marker, turn, day);
+    tables.forEach(table -> free(new LifetimeCommand.Free(table, floor)));
+    tables.forEach(this::removeStubs);
+  }
+
+  private void free(LifetimeCommand.Free free) {
+    Set<Long> awaited = free.awaited(state).stream().map(Extent::id).collect(Collectors.toSet());
+    for (int writer = life.heavyWriters();
+        writer < life.writers() && !awaited.isEmpty();
+        writer++) {
+      Slow open = slow.get(writer);
+      if (open != null && awaited.contains(open.extent)) {
+        slow.remove(writer);
+        freeze(open.extent, writer, open.firstDay);
+      }
+    }
+    commit(free);
+  }
+
+  /** A stub's times are what its holders would give as its greatest key. */
+  private void removeStubs(long table) {
+    TableLifetime lifetime = state.catalog().objects().lifetimeOf(table);
+    long freed = lifetime.floor().freed();
+    long bound = lifetime.spent().bound();
+    List<Long> ids =
+        state.extents().frozenOf(table).overlapping(0, freed).stream()
+            .filter(stub -> stub.endSeq() <= freed && stub.times().greatest() < bound)
+            .map(Frozen::id)
+            .toList();
+    commit(new ArchiveCommand.RemoveStubs(table, ids, bound));
+    Archive archive = state.extents().archiveOf(table);
+    for (Volume volume : archive.volumes()) {
+      if (volume.bounds().endSeq() <= freed && volume.bounds().times().greatest() < bound) {
+        commit(new ArchiveCommand.RemoveVolume(volume, list(volume).shares(archive), bound));
+        lists.remove(volume);
+      }
     }
   }
 

@@ -8,7 +8,9 @@ public enum TableOption {
   VERSION_COLUMN,
   CANCEL_COLUMN,
   RETENTION,
-  EXPIRE_AFTER_BACKUP;
+  EXPIRE_AFTER_BACKUP,
+  CLOSE_COLUMN,
+  CLOSE_AFTER;
 
   private final String sqlName = name().toLowerCase(Locale.ROOT);
 

@@ -109,6 +109,11 @@ public final class Archive {
     return Math.max(removed.lastId, volumes.isEmpty() ? -1 : levels.getLast().getFirst().lastId());
   }
 
+  /** One more than the highest number of any row, or 0. */
+  long endSeq() {
+    return volumes.isEmpty() ? 0 : levels.getLast().getFirst().endSeq();
+  }
+
   /** The volumes whose bounds pass a test. What passes must pass with any wider bounds too. */
   List<Volume> search(Predicate<Bounds> wanted) {
     List<Volume> found = new ArrayList<>();

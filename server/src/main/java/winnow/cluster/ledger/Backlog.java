@@ -31,6 +31,10 @@ public final class Backlog {
     }
   }
 
+  public static boolean hasRowsOf(LedgerState state, long table) {
+    return state.order().backlog().values().stream().anyMatch(one -> one.tables().contains(table));
+  }
+
   /** Whether rows that were committed under this advisory lock have yet to arrive. */
   static boolean keepsLock(LedgerState state, String key) {
     return state.order().backlog().values().stream().anyMatch(one -> one.locks().contains(key));

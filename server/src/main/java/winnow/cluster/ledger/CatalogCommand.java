@@ -19,6 +19,7 @@ public sealed interface CatalogCommand extends Command
         CatalogCommand.ReplaceProperty,
         CatalogCommand.Require,
         LifetimeCommand,
+        ClosingCommand,
         ObjectCommand,
         OldRelationCommand,
         StagingCommand {

@@ -7,11 +7,11 @@ import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
-import winnow.cluster.ledger.catalog.Revision;
 import winnow.cluster.ledger.catalog.TableLifetime;
+import winnow.cluster.ledger.old.OldCatalog;
 
 /** Changes to a table's {@link ClosedPeriod}. */
-public sealed interface ClosingCommand extends ObjectCommand {
+public sealed interface ClosingCommand extends CatalogCommand {
   Set<Kind> TIME_KINDS = Set.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
   Set<Kind> INTEGER_KINDS = Set.of(Kind.INT2, Kind.INT4, Kind.INT8);
 
@@ -21,21 +21,31 @@ public sealed interface ClosingCommand extends ObjectCommand {
    */
   record CloseBefore(long table, int column, long bound) implements ClosingCommand {
     @Override
-    public Catalog change(Catalog catalog, Revision revision) {
+    public LedgerState apply(LedgerState state) {
+      Catalog catalog = OldCatalog.converted(state.catalog());
       TableLifetime old = catalog.objects().lifetimeOf(table);
+      requireClosable(CatalogCommand.find(state, table), old.closed(), column);
       if (bound <= old.closed().bound()) {
-        return catalog;
+        return state;
       }
+      long freed = old.floor().freed();
+      long seq = Math.max(freed, state.extents().endSeqOf(table));
       ClosedPeriod closed =
           new ClosedPeriod(column, old.closed().closings())
-              .plus(new ClosedPeriod.Closing(bound, revision.since()), old.floor().freed());
-      return catalog.with(catalog.objects().with(table, old.with(closed)));
+              .plus(new ClosedPeriod.Closing(bound, seq), freed);
+      return new OrderCommand.Fence(state.index())
+          .apply(state.with(catalog.with(catalog.objects().with(table, old.with(closed)))));
     }
+  }
 
+  /** Keeps a rule from closing a period after an admin has changed it. */
+  record RequireCloseAfter(long table, String after) implements ClosingCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      requireClosable(CatalogCommand.find(state, table), state.catalog().closedOf(table), column);
-      return new OrderCommand.Fence(state.index()).apply(ClosingCommand.super.apply(state));
+      if (!after.equals(CatalogCommand.find(state, table).option(TableOption.CLOSE_AFTER))) {
+        throw CatalogCommit.conflict("it has another close_after");
+      }
+      return state;
     }
   }
 
@@ -49,7 +59,7 @@ public sealed interface ClosingCommand extends ObjectCommand {
         TIME_KINDS.contains(field.type().kind()) || INTEGER_KINDS.contains(field.type().kind()),
         "only a date, a timestamp or an integer can be closed, and \"%s\" is of type %s"
             .formatted(field.name(), field.type()));
-    int chosen = closed.column();
+    int chosen = closed.column() >= 0 ? closed.column() : table.column(TableOption.CLOSE_COLUMN);
     if (chosen >= 0) {
       require(
           chosen == column,

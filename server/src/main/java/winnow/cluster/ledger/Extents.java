@@ -74,6 +74,17 @@ public record Extents(
     return sumsOf(table).plus(archiveOf(table).removed());
   }
 
+  /** One more than the highest number in any of a table's extents, or 0. */
+  long endSeqOf(long table) {
+    long end = Math.max(frozenOf(table).endSeq(), archiveOf(table).endSeq());
+    for (Extent log : unfrozen.values()) {
+      if (log.table() == table && log.rows() > 0) {
+        end = Math.max(end, log.seqs().seqAt(log.rows() - 1) + 1);
+      }
+    }
+    return end;
+  }
+
   /** Whether, if a table has such an extent at all, it is in the archive. */
   public boolean mayHaveArchived(long table, long extent) {
     return extent <= archiveOf(table).lastId()

@@ -5,7 +5,7 @@ import winnow.cluster.ledger.old.OldCatalog;
 
 /** A change to the catalog alone. It refers to tables and objects by their ids. */
 public sealed interface ObjectCommand extends CatalogCommand
-    permits ClosingCommand, RelationCommand, RoleCommand, SubscriptionCommand {
+    permits RelationCommand, RoleCommand, SubscriptionCommand {
   /** The revision is for whatever it makes or changes. */
   Catalog change(Catalog catalog, Revision revision);
 

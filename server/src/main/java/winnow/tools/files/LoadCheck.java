@@ -20,6 +20,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
@@ -42,6 +43,7 @@ final class LoadCheck {
   private final Summary summary;
   private final ClientMemory memory = ClientMemory.of(MEMORY_BYTES);
   private final Set<Integer> columnsInFiles = new HashSet<>();
+  private ClosedPeriod closed = ClosedPeriod.NONE;
   private long rows;
   private long leftOut;
 
@@ -54,6 +56,10 @@ final class LoadCheck {
     this.summary = new Summary(table);
   }
 
+  void refuse(ClosedPeriod period) {
+    closed = period;
+  }
+
   /** Throws unless the file has one reading, and the table would take all of its rows. */
   void read(Input input, @Nullable PieceSpool spool) throws IOException, SQLException {
     List<Trailers.Doubt> doubts;
@@ -64,7 +70,7 @@ final class LoadCheck {
         return;
       }
       List<String> names = file.fields().stream().map(Field::name).toList();
-      Target target = new Target("COPY", table, names);
+      Target target = new Target("COPY", table, names).refusing(closed);
       int[] places =
           names.stream()
               .mapToInt(table::indexOf)

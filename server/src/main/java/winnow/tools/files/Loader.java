@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 
 /** Loads files into a table: checks them all, and then sends them one after another. */
 public final class Loader {
@@ -58,6 +60,7 @@ public final class Loader {
     Table planned = known != null ? known : propose(bare, inputs.getFirst());
     requireKey(planned, reading.key);
     LoadCheck check = new LoadCheck(planned, reading, made, progress);
+    check.refuse(closedPeriod(planned));
     forEach(inputs, input -> check.read(input, spool));
     forEach(inputs, Input::requireUnchanged);
     Summary summary = check.finish();
@@ -88,6 +91,23 @@ public final class Loader {
         progress.clear();
       }
     }
+  }
+
+  private ClosedPeriod closedPeriod(Table table) throws SQLException, IOException {
+    String sql =
+        "SELECT closed_column, closed_before FROM sys.tables WHERE closed_column <> '' AND name = "
+            + Client.literal(table.name());
+    List<ClosedPeriod> found =
+        client.query(
+            sql,
+            row -> {
+              int column = table.indexOf(row.getString(1));
+              long bound =
+                  ClosedPeriod.read(table.types().get(column), row.getString(2), ZoneOffset.UTC);
+              return new ClosedPeriod(
+                  column, List.of(new ClosedPeriod.Closing(bound, Long.MAX_VALUE)));
+            });
+    return found.isEmpty() ? ClosedPeriod.NONE : found.getFirst();
   }
 
   private @Nullable Table find(String name) throws SQLException, IOException {

@@ -206,8 +206,10 @@ final class RestoreOfCluster {
             "  The backup also has %,d of its expired rows, which --table with --as restores.%n",
             saved.rows() - shownRows(saved));
       }
-      if (saved.table().option(TableOption.RETENTION) != null) {
-        out.println("  Its retention is off, until you set it again.");
+      for (TableOption rule : List.of(TableOption.RETENTION, TableOption.CLOSE_AFTER)) {
+        if (saved.table().option(rule) != null) {
+          out.printf("  Its %s is off, until you set it again.%n", rule.sqlName());
+        }
       }
     }
     out.printf(

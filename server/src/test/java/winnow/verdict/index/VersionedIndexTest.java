@@ -181,7 +181,7 @@ class VersionedIndexTest {
           index.supersessions(new Supersessions.Selector(TABLE, new long[0], at, until), 333, read);
     }
     Supersessions found = read.build(until);
-    Map<Long, Winner> expected = supersededBy.subMap(from, until);
+    Map<Long, Winner> expected = supersededBy.subMap(from, (long) until);
     assertThat(found.causes())
         .isEqualTo(expected.keySet().stream().mapToLong(seq -> seq).toArray());
     assertThat(found.seqs()).isEqualTo(expected.values().stream().mapToLong(Winner::seq).toArray());

@@ -1,13 +1,18 @@
 package winnow.cluster.ledger.catalog;
 
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Field;
 import winnow.base.row.LongColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.base.value.ValueReader;
 import winnow.base.value.ValueWriter;
 
 /**
@@ -82,6 +87,14 @@ public record ClosedPeriod(int column, List<Closing> closings) {
                 text(table, value),
                 text(table, bound())),
         "A closed period takes no rows, not even resent ones. Send the others without them.");
+  }
+
+  /** Reads a bound as a key's value is read, so that it is never rounded. */
+  public static long read(Type type, String text, ZoneId zone) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    ColumnBuilder value = new ColumnBuilder(type.form(), 1);
+    ValueReader.exactText(type, zone).read(bytes, 0, bytes.length, value);
+    return ((LongColumn) value.build()).values()[0];
   }
 
   /** A value of the column, with any time in UTC. */

@@ -65,7 +65,7 @@ public final class CatalogRefill {
                   .map(
                       t ->
                           new CatalogCommand.CreateTable(
-                              t.name(), t.fields(), t.key(), withoutRetention(t)))
+                              t.name(), t.fields(), t.key(), withoutRules(t)))
                   .map(create -> propose(ledger, new RestorationCommand.Within(backup, create)))
                   .toArray(CompletableFuture[]::new)));
     }
@@ -83,9 +83,15 @@ public final class CatalogRefill {
         some -> new RestorationCommand.AddItems(backup, some));
   }
 
-  /** The restored rows are old, and would otherwise expire as soon as they are back. */
-  private static Map<String, String> withoutRetention(Table table) {
-    return table.withOptions(Map.of(), List.of(TableOption.RETENTION.sqlName())).options();
+  /**
+   * The restored rows are old, and would otherwise expire as soon as they are back. And the periods
+   * whose rows have yet to be sent again would close.
+   */
+  private static Map<String, String> withoutRules(Table table) {
+    return table
+        .withOptions(
+            Map.of(), List.of(TableOption.RETENTION.sqlName(), TableOption.CLOSE_AFTER.sqlName()))
+        .options();
   }
 
   private static <T> void inEntries(

@@ -68,6 +68,7 @@ public final class Definitions {
       case Statement.AddColumns add -> relations.addColumns(add);
       case Statement.AlterOptions alter -> relations.alterOptions(alter);
       case Statement.Expire expire -> relations.expire(expire);
+      case Statement.ClosePeriod close -> relations.close(close);
       case Statement.AddIndex add -> relations.addIndex(add);
       case Statement.Rename rename -> relations.rename(rename);
       case Statement.CreateRole create -> roles.createRole(create);

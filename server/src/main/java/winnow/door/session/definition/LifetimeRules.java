@@ -1,5 +1,7 @@
 package winnow.door.session.definition;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Timeline;
@@ -20,12 +23,15 @@ import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 
 /**
- * Has the leader apply the tables' retention as time passes, in transactions of its own. The clock
- * decides only when a change is proposed. The ledger checks it like any statement's.
+ * Has the leader apply the tables' retention and close_after as time passes, in transactions of its
+ * own. The clock decides only when a change is proposed. The ledger checks it like any statement's.
  */
 public final class LifetimeRules {
   private static final Logger LOG = LoggerFactory.getLogger(LifetimeRules.class);
   private static final long LOOK_MILLIS = 1_000;
+
+  /** Even, since each table has two. */
+  private static final int CLOSING_STEPS_AT_ONCE = 1_000;
 
   /** No role can have this name, so it may do anything. */
   private static final Session.Login NODE_ITSELF = new Session.Login("", false);
@@ -67,22 +73,45 @@ public final class LifetimeRules {
   }
 
   private static boolean hasRule(Table table) {
-    return table.option(TableOption.RETENTION) != null;
+    return table.option(TableOption.RETENTION) != null
+        || table.option(TableOption.CLOSE_AFTER) != null;
   }
 
   private void applyAll() {
     try {
       long now =
           WinnowException.await(AgreedTime.ask(node.host(), node.ledger().state().cluster()));
-      for (Table table : now == Timeline.UNKNOWN_TIME ? List.<Table>of() : ruled) {
-        try {
-          expire(table, now);
-        } catch (WinnowException failure) {
-          LOG.info("The rules of table {} have to wait: {}", table.name(), failure.getMessage());
-        }
+      if (now != Timeline.UNKNOWN_TIME) {
+        closeAll(now);
+        ruled.forEach(table -> attempt("Expiring table " + table.name(), () -> expire(table, now)));
       }
     } finally {
       busy.set(false);
+    }
+  }
+
+  private static void attempt(String what, Runnable change) {
+    try {
+      change.run();
+    } catch (WinnowException failure) {
+      LOG.info("{} has to wait: {}", what, failure.getMessage());
+    }
+  }
+
+  /**
+   * Many tables share an entry, since each such entry makes all writers report their rows again.
+   */
+  private void closeAll(long nowMillis) {
+    LedgerState state = node.ledger().state();
+    List<CatalogCommit.Step> steps = new ArrayList<>();
+    for (Table table : ruled) {
+      attempt(
+          "Closing table " + table.name(),
+          () -> steps.addAll(PeriodClosing.byRule(state, table, nowMillis)));
+    }
+    for (List<CatalogCommit.Step> some : Lists.partition(steps, CLOSING_STEPS_AT_ONCE)) {
+      CatalogCommit commit = new CatalogCommit(List.copyOf(some), List.of());
+      attempt("Closing periods", () -> WinnowException.await(node.ledger().propose(commit)));
     }
   }
 

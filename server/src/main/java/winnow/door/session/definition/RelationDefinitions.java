@@ -16,6 +16,7 @@ import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.RelationCommand;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.Revision;
 import winnow.door.session.Notice;
 import winnow.door.session.SelectedRows;
@@ -39,7 +40,8 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
     if (isFree(name, create.ifNotExists())) {
       checkWidth(create.fields().size());
       Table bare = new Table(0, name, create.fields(), create.key());
-      Map<String, String> options = TableOptionRules.stored(bare, create.options(), List.of());
+      Map<String, String> options =
+          TableOptionRules.stored(bare, ClosedPeriod.NONE, create.options(), List.of());
       // What the transaction itself has renamed or dropped is not another connection's new table.
       boolean yields =
           create.ifNotExists() && Relations.fields(edit.state().catalog(), name) == null;
@@ -245,7 +247,9 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
       Table table = table(alter.table());
       alter.set().keySet().forEach(TableOptionRules::requireChangeable);
       alter.reset().forEach(TableOptionRules::requireChangeable);
-      Map<String, String> set = TableOptionRules.stored(table, alter.set(), alter.reset());
+      Map<String, String> set =
+          TableOptionRules.stored(
+              table, edit.catalog().closedOf(table.id()), alter.set(), alter.reset());
       edit.add(new RelationCommand.SetOptions(table.id(), set, alter.reset()), table.name(), null);
     }
     return "ALTER TABLE";
@@ -253,8 +257,16 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
 
   String expire(Statement.Expire expire) {
     edit.relyOnRelation(expire.table());
-    if (exists(expire.table(), false, expire.ifExists())) {
+    if (exists(expire.table(), RelationKind.TABLE, expire.ifExists())) {
       new Expiry(node, edit).run(table(expire.table()), expire);
+    }
+    return "ALTER TABLE";
+  }
+
+  String close(Statement.ClosePeriod close) {
+    edit.relyOnRelation(close.table());
+    if (exists(close.table(), RelationKind.TABLE, close.ifExists())) {
+      new PeriodClosing(node, edit).run(table(close.table()), close.column(), close.before());
     }
     return "ALTER TABLE";
   }

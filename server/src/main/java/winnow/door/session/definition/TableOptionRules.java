@@ -12,7 +12,9 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.ClosingCommand;
 import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.query.sql.syntax.Tokens;
 
 /** Checks the options that a statement gives a table. */
@@ -23,11 +25,13 @@ final class TableOptionRules {
   private TableOptionRules() {}
 
   /** The stored form of the options that are set. Throws unless the table can take the change. */
-  static Map<String, String> stored(Table table, Map<String, String> set, List<String> reset) {
+  static Map<String, String> stored(
+      Table table, ClosedPeriod closed, Map<String, String> set, List<String> reset) {
     Map<String, String> stored = new TreeMap<>();
     set.forEach((name, value) -> stored.put(name, storedValue(table, known(name), value)));
     Table changed = table.withOptions(stored, reset);
     checkVersions(changed);
+    checkClosing(changed, closed);
     return stored;
   }
 
@@ -53,8 +57,8 @@ final class TableOptionRules {
 
   private static String storedValue(Table table, TableOption option, String value) {
     return switch (option) {
-      case VERSION_COLUMN, CANCEL_COLUMN -> position(table, option, value);
-      case RETENTION -> {
+      case VERSION_COLUMN, CANCEL_COLUMN, CLOSE_COLUMN -> position(table, option, value);
+      case RETENTION, CLOSE_AFTER -> {
         KeptTime.parse(option, value);
         yield value;
       }
@@ -97,6 +101,19 @@ final class TableOptionRules {
       require(version >= 0, "cancel_column needs a version_column");
       require(table.types().get(cancel).kind() == Kind.BOOL, "cancel_column must be boolean");
       require(!table.key().contains(cancel), "cancel_column cannot be part of the primary key");
+    }
+  }
+
+  private static void checkClosing(Table table, ClosedPeriod closed) {
+    int column = table.column(TableOption.CLOSE_COLUMN);
+    if (column >= 0) {
+      ClosingCommand.requireClosable(table, closed, column);
+    }
+    if (table.option(TableOption.CLOSE_AFTER) != null) {
+      require(column >= 0, "close_after needs a close_column");
+      require(
+          ClosingCommand.TIME_KINDS.contains(table.types().get(column).kind()),
+          "close_after needs a close_column that is a date or a timestamp");
     }
   }
 

@@ -24,7 +24,8 @@ final class RelationGrammar {
   private static final int MAX_VIEW_BYTES = 1 << 18;
   private static final String CONSTRAINTS = "The constraints are NOT NULL and one PRIMARY KEY.";
   private static final String ALTERATIONS =
-      "A table can be renamed, its columns can be added or renamed, and its options can be set.";
+      "A table can be renamed, its columns can be added or renamed, and its options can be set."
+          + " It also takes EXPIRE BEFORE and CLOSE column BEFORE.";
 
   private final Tokens in;
   private List<String> key = List.of();
@@ -253,10 +254,13 @@ final class RelationGrammar {
     if (in.accept("expire")) {
       in.expect("before");
       boolean quoted = in.peek().sort() == Sort.STRING;
-      String before = in.value();
-      // Drivers that put values into the text write a time so.
-      in.require(!quoted || !in.accept("::") || in.acceptAny("timestamptz", "timestamp", "date"));
-      return new Statement.Expire(name, ifExists, before, quoted);
+      return new Statement.Expire(name, ifExists, cutOff(), quoted);
+    } else if (in.accept("close")) {
+      String column = in.identifier();
+      in.expect("before");
+      in.acceptAny("timestamptz", "timestamp", "date");
+      return new Statement.ClosePeriod(
+          name, ifExists, column, (in.accept('-') ? "-" : "") + cutOff());
     }
     if (in.sees("add", "constraint") && in.peek(3).is("primary")) {
       in.expect("add", "constraint");
@@ -265,6 +269,14 @@ final class RelationGrammar {
       return new Statement.AddIndex(name, key);
     }
     return new Statement.AddColumns(name, ifExists, in.shortList(this::newColumn));
+  }
+
+  private String cutOff() {
+    boolean quoted = in.peek().sort() == Sort.STRING;
+    String value = in.value();
+    // Drivers that put values into the text write a time so.
+    in.require(!quoted || !in.accept("::") || in.acceptAny("timestamptz", "timestamp", "date"));
+    return value;
   }
 
   private Statement.NewColumn newColumn() {

@@ -106,6 +106,9 @@ public sealed interface Statement {
   record Expire(String table, boolean ifExists, String before, boolean quoted)
       implements Definition {}
 
+  record ClosePeriod(String table, boolean ifExists, String column, String before)
+      implements Definition {}
+
   record AddColumns(String table, boolean ifExists, List<NewColumn> columns)
       implements Definition {}
 
