@@ -29,6 +29,8 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 import winnow.base.net.Credentials;
+import winnow.base.net.Secrets;
+import winnow.lab.cluster.ProcessCluster;
 
 /** A real Kafka broker in this process, with a plain port and one that needs TLS and a password. */
 final class Broker implements AutoCloseable {
@@ -36,14 +38,23 @@ final class Broker implements AutoCloseable {
 
   final String plain;
   final String secured;
+  final Credentials credentials;
+
+  /** Of its credentials, as PEM text. */
+  final String authority;
+
   private final Path logs;
   private final Properties settings = new Properties();
   private final Admin admin;
   private final KafkaProducer<String, String> producer;
   private KafkaRaftServer server;
 
-  /** Uses three ports from the one given. */
-  Broker(Path folder, int port, Credentials credentials) throws Exception {
+  Broker(Path folder) throws Exception {
+    Secrets secrets = new Secrets(Files.createDirectories(folder).resolve("secrets"));
+    secrets.create();
+    credentials = secrets.issue(List.of("127.0.0.1"));
+    authority = pem("CERTIFICATE", credentials.authority().getEncoded());
+    int port = ProcessCluster.freePort(3);
     plain = "127.0.0.1:" + port;
     secured = "127.0.0.1:" + (port + 1);
     String controller = "127.0.0.1:" + (port + 2);
@@ -116,7 +127,7 @@ final class Broker implements AutoCloseable {
     return logs.resolve(topic + "-0").resolve("0".repeat(20) + ".log");
   }
 
-  static String pem(String kind, byte[] encoded) {
+  private static String pem(String kind, byte[] encoded) {
     return "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----"
         .formatted(kind, Base64.getMimeEncoder().encodeToString(encoded));
   }

@@ -3,7 +3,6 @@ package winnow.lab.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -11,8 +10,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
-import winnow.base.net.Secrets;
-import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.promises.Promises;
 
 @EnabledOnOs(OS.LINUX)
@@ -21,11 +18,7 @@ class EveryWayPromiseTest {
   @Test
   void noPromiseBreaksForKafkaFilesAndChangingTables(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
-    Secrets secrets = new Secrets(dir.resolve("secrets"));
-    secrets.create();
-    int port = ProcessCluster.freePort(3);
-    try (Broker broker =
-        new Broker(dir.resolve("kafka"), port, secrets.issue(List.of("127.0.0.1")))) {
+    try (Broker broker = new Broker(dir.resolve("kafka"))) {
       int exitCode =
           new CommandLine(new Promises())
               .execute(

@@ -34,8 +34,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.base.net.Credentials;
-import winnow.base.net.Secrets;
 import winnow.door.message.AvroFields;
 import winnow.door.message.ProtoFiles;
 import winnow.lab.cluster.ProcessCluster;
@@ -69,16 +67,13 @@ class KafkaMessagesTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
-    Secrets secrets = new Secrets(folder.resolve("secrets"));
-    secrets.create();
-    Credentials credentials = secrets.issue(List.of("127.0.0.1"));
-    broker = new Broker(folder.resolve("kafka"), ProcessCluster.freePort(3), credentials);
+    broker = new Broker(folder.resolve("kafka"));
     producer =
         new KafkaProducer<>(
             Map.of("bootstrap.servers", broker.plain),
             new StringSerializer(),
             new ByteArraySerializer());
-    registry = new StandInRegistry(credentials);
+    registry = new StandInRegistry(broker.credentials);
     registry.register(1, "AVRO", AVRO_CASH);
     registry.register(2, "AVRO", AVRO_TRADE, 1);
     registry.register(3, "AVRO", AVRO_LATER_TRADE, 1);
@@ -91,10 +86,7 @@ class KafkaMessagesTest {
         4);
     registryOptions =
         "registry '%s', registry_username 'winnow', registry_password '%s', registry_ca_certificate '%s'"
-            .formatted(
-                registry.url,
-                StandInRegistry.PASSWORD,
-                Broker.pem("CERTIFICATE", credentials.authority().getEncoded()));
+            .formatted(registry.url, StandInRegistry.PASSWORD, broker.authority);
     cluster = ProcessCluster.start(folder.resolve("cluster"), 3);
     db = cluster.connect(0);
     execute(db, "SET winnow.fresh = on; SET TimeZone = 'UTC'");

@@ -23,24 +23,18 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.base.net.Credentials;
-import winnow.base.net.Secrets;
 import winnow.lab.cluster.ProcessCluster;
 
 class KafkaTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  private static Credentials credentials;
   private static Broker broker;
   private static ProcessCluster cluster;
   private static Connection db;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
-    Secrets secrets = new Secrets(folder.resolve("secrets"));
-    secrets.create();
-    credentials = secrets.issue(List.of("127.0.0.1"));
-    broker = new Broker(folder.resolve("kafka"), ProcessCluster.freePort(3), credentials);
+    broker = new Broker(folder.resolve("kafka"));
     cluster = ProcessCluster.start(folder.resolve("cluster"), 3);
     db = cluster.connect(0);
   }
@@ -146,10 +140,7 @@ class KafkaTest {
         CREATE SUBSCRIPTION lines CONNECTION '%s' TOPIC 'notes' INTO notes (note, id) WITH (format csv,
           delimiter ';', consumers 1, sasl plain, username 'winnow', password '%s', ca_certificate '%s')
         """
-            .formatted(
-                broker.secured,
-                Broker.PASSWORD,
-                Broker.pem("CERTIFICATE", credentials.authority().getEncoded())));
+            .formatted(broker.secured, Broker.PASSWORD, broker.authority));
     await(db, "SELECT * FROM notes ORDER BY id", "1|a", "4|d\"", "5|e", "6|f", "8|12\" x 14\"");
     await(
         db,

@@ -14,7 +14,6 @@ import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.base.net.Secrets;
 import winnow.lab.cluster.ProcessCluster;
 
 class UncleanElectionsTest {
@@ -24,13 +23,7 @@ class UncleanElectionsTest {
    */
   @Test
   void aSecondElectionSkipsNoMessage(@TempDir Path folder) throws Exception {
-    Secrets secrets = new Secrets(folder.resolve("secrets"));
-    secrets.create();
-    try (Broker broker =
-            new Broker(
-                folder.resolve("kafka"),
-                ProcessCluster.freePort(3),
-                secrets.issue(List.of("127.0.0.1")));
+    try (Broker broker = new Broker(folder.resolve("kafka"));
         ProcessCluster cluster = ProcessCluster.start(folder.resolve("cluster"), 1);
         Connection db = cluster.connect(0)) {
       broker.createTopic("back", 1);
