@@ -8,7 +8,7 @@
 
 **Fix.** `ParquetRecords.open` does so for the opening too.
 
-**Test.** `FileReadingTest.flippedBitsOfAParquetFileEndInNoStackTrace` flips every ninth bit. A run with every bit passed too.
+**Test.** `ParquetReadingTest.flippedBitsOfAParquetFileEndInNoStackTrace` flips every ninth bit. A run with every bit passed too.
 
 **A wrong turn.** The first test rewrote one file while the library's threads still read its mapping, which crashed the JVM. A file that is cut short during a load may do the same to `winnow load`.
 

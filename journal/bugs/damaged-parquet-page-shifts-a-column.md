@@ -13,6 +13,6 @@ same pages. Test: `aParquetIndexThatMissesAPageIsRefusedBeforeAnyRow`.
 
 **Not chosen.** Comparing the number of rows at the end: the wrong rows would have won their keys by then.
 
-**Test.** `FileReadingTest.aParquetPageWithAnotherCountThanItsRowsIsRefusedBeforeAnyRow`.
+**Test.** `ParquetReadingTest.aParquetPageWithAnotherCountThanItsRowsIsRefusedBeforeAnyRow`.
 
 **Cost.** One small read for each page. Damage to the values of a file without checksums still cannot be seen.

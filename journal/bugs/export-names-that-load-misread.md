@@ -13,7 +13,7 @@ that row is put in quotes. Joined files whose repeated header could be a row, as
 by 0.4.0 are still misread, since nothing tells them from padded files: put the names in quotes.
 
 **Two readings.** If every name needs quotes, a row that equals the header is written just like it, and so is a second, joined export. The load is
-refused until `--all-rows` says that it is a row (`FileReadingTest.anExportedRowThatEqualsAHeaderInQuotes…`).
+refused until `--all-rows` says that it is a row (`ExportReloadingTest.anExportedRowThatEqualsAHeaderInQuotes…`).
 
-**Tests.** `FileReadingTest.anExportLoadsAgainIfANameLooksLikePaddingOrNull`, `anExportedRowOfNumbersThatAreTheNamesLoadsAgain`,
+**Tests.** `ExportReloadingTest.anExportLoadsAgainIfANameLooksLikePaddingOrNull`, `anExportedRowOfNumbersThatAreTheNamesLoadsAgain`,
 and cases of `aFileWithTwoReadingsIsRefused`.

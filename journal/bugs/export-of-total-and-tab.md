@@ -9,6 +9,6 @@ with COPY's quoting, which doubts nothing.
 
 **Fix.** The quick test is gone: `Doubts.about` decodes the value and asks the very tests that the reader asks. HTTP's CSV is quoted as an export is.
 
-**Tests.** `FileReadingTest.anExportOfAWordForTotalsLoadsWhateverSpaceFollowsIt`, `HttpTest.aCsvAnswerQuotesAValueThatBeginsWithAByteOrderMark`.
+**Tests.** `ExportReloadingTest.anExportOfAWordForTotalsLoadsWhateverSpaceFollowsIt`, `HttpTest.aCsvAnswerQuotesAValueThatBeginsWithAByteOrderMark`.
 
 **Cost.** One string for each text value of an export, and for the first value of each line that `load` reads. It was not measured.

@@ -15,4 +15,4 @@
 
 **Cost.** Joined files with plain `bytea` values, and otherwise only text, need their repeated headers removed, as files of only text do.
 
-**Tests.** `FileReadingTest.anExportOfOneColumnLoadsAgainWhateverDelimiterItsNameHolds`, and cases of its two lists of forms.
+**Tests.** `ExportReloadingTest.anExportOfOneColumnLoadsAgainWhateverDelimiterItsNameHolds`, and cases of `FileReadingTest`'s two lists of forms.

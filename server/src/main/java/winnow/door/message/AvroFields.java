@@ -4,10 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.time.LocalTime;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
@@ -129,7 +126,7 @@ public final class AvroFields implements MessageDecoder {
         Step[] branches = branches(schema).map(each -> step(each, field)).toArray(Step[]::new);
         yield (in, into) -> branches[in.readIndex()].read(in, into);
       }
-      case RECORD -> field.isObject ? record(schema, field) : skipping(schema, field);
+      case RECORD -> field.isObject ? record(schema, field) : recordAsValue(schema, field);
       case MAP -> field.isObject ? map(schema.getValueType(), field) : skipping(schema, field);
       case ARRAY -> skipping(schema, field);
       case ENUM -> (in, into) -> into.putText(field, schema.getEnumSymbols().get(in.readEnum()));
@@ -180,41 +177,25 @@ public final class AvroFields implements MessageDecoder {
   /** Debezium says by a name of its own what Avro says by a logical type. */
   private static Step whole(Schema schema, FieldNode field) {
     String logical = schema.getProp("logicalType");
-    return switch (logical != null ? logical : String.valueOf(schema.getProp("connect.name"))) {
-      case "timestamp-millis" -> time(Epoch.MILLIS, true, field);
-      case "timestamp-micros" -> time(Epoch.MICROS, true, field);
-      case "timestamp-nanos" -> time(Epoch.NANOS, true, field);
-      case "local-timestamp-millis", "io.debezium.time.Timestamp" ->
-          time(Epoch.MILLIS, false, field);
-      case "local-timestamp-micros", "io.debezium.time.MicroTimestamp" ->
-          time(Epoch.MICROS, false, field);
-      case "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" ->
-          time(Epoch.NANOS, false, field);
-      case "time-millis" -> timeOfDay(TimeUnit.MILLISECONDS, field);
-      case "time-micros" -> timeOfDay(TimeUnit.MICROSECONDS, field);
-      case "date", "io.debezium.time.Date" ->
-          (in, into) -> {
-            ValueText.date(in.readLong(), into.out());
-            into.end(field, Held.TEXT);
-          };
-      default -> (in, into) -> into.putLong(field, in.readLong());
-    };
+    WholeType type =
+        WholeType.named(logical != null ? logical : String.valueOf(schema.getProp("connect.name")));
+    return type == null
+        ? (in, into) -> into.putLong(field, in.readLong())
+        : (in, into) -> type.put(in.readLong(), field, into);
   }
 
-  private static Step time(Epoch unit, boolean utc, FieldNode field) {
+  /** The only record that is one value is Debezium's decimal with a scale of its own. */
+  private Step recordAsValue(Schema schema, FieldNode field) {
+    List<Schema.Type> parts =
+        schema.getFields().stream().map(part -> part.schema().getType()).toList();
+    if (!schema.getFullName().equals(ConnectSchema.VARIABLE_SCALE_DECIMAL)
+        || !parts.equals(List.of(Schema.Type.INT, Schema.Type.BYTES))) {
+      return skipping(schema, field);
+    }
     return (in, into) -> {
-      unit.write(in.readLong(), utc, into.out());
-      into.end(field, utc ? Held.INSTANT : Held.TEXT);
-    };
-  }
-
-  private static Step timeOfDay(TimeUnit unit, FieldNode field) {
-    return (in, into) -> {
-      long nanos = unit.toNanos(in.readLong());
-      if (nanos < 0 || nanos > LocalTime.MAX.toNanoOfDay()) {
-        throw misfit(field.path + " is no time of day");
-      }
-      into.putText(field, DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofNanoOfDay(nanos)));
+      int scale = in.readInt();
+      int length = length(in);
+      into.putDecimal(field, take(in, length), length, scale);
     };
   }
 

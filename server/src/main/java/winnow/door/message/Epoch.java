@@ -2,6 +2,7 @@ package winnow.door.message;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.primitives.Longs;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDate;
@@ -34,6 +35,7 @@ public enum Epoch {
   private static final BigDecimal YEAR_2001 = new BigDecimal("1e9");
   private static final BigDecimal YEAR_2100 = new BigDecimal("4102444800");
   private static final BigDecimal YEAR_2300 = new BigDecimal("10413792000");
+  private static final LocalDate YEAR_1 = LocalDate.of(1, 1, 1);
   private static final LocalDate NEVER = LocalDate.of(9999, 12, 31);
   private static final int DIGITS_OF_SECONDS = 10;
 
@@ -79,6 +81,24 @@ public enum Epoch {
     BigDecimal whole = seconds.setScale(0, RoundingMode.FLOOR);
     ValueText.time(
         whole.longValue(), seconds.subtract(whole).movePointRight(9).longValue(), true, out);
+    return true;
+  }
+
+  /**
+   * Writes the date of a count of days, as Debezium sends beside times of any unit. In this unit,
+   * so small a number would be a time of day within weeks of the start of 1970.
+   *
+   * @return false, having written nothing, for any other text
+   */
+  boolean restateDays(byte[] text, int from, int to, ByteSink out) {
+    Long days = Longs.tryParse(new String(text, from, to - from, ISO_8859_1));
+    if (days == null
+        || days < YEAR_1.toEpochDay()
+        || days > NEVER.toEpochDay()
+        || (this == SECONDS && days % 86_400 == 0)) {
+      return false;
+    }
+    ValueText.date(days, out);
     return true;
   }
 

@@ -35,6 +35,9 @@ public final class FieldNode {
   /** Whether no column takes it, and the mapping does not skip such fields. */
   boolean unknown;
 
+  /** Whether it is the object whose fields go to the columns of their own names. */
+  boolean isRest;
+
   boolean isObject;
 
   final Map<String, FieldNode> children = new HashMap<>();
@@ -89,6 +92,7 @@ public final class FieldNode {
       bit <<= 1;
     }
     rest.isObject = true;
+    rest.isRest = true;
     rest.slotByName =
         name -> {
           int slot = slotOf.applyAsInt(name);
@@ -115,7 +119,7 @@ public final class FieldNode {
   }
 
   private void matchByName(String name, FieldNode child) {
-    int slot = child.isObject ? -1 : slotByName.applyAsInt(name);
+    int slot = slotByName.applyAsInt(name);
     if (slot >= 0) {
       child.slots = Ints.concat(child.slots, new int[] {slot});
       child.unknown = false;

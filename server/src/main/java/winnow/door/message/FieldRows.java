@@ -35,6 +35,7 @@ public final class FieldRows implements Batches {
   private final FieldValues values;
   private final ValueReader[] readers;
   private final Kind[] kinds;
+  private final boolean[] inKey;
   private @Nullable PaidStream body;
   private long[] lines = new long[16];
   private long leftOut;
@@ -46,6 +47,8 @@ public final class FieldRows implements Batches {
     epoch = mapping.epoch();
     values = new FieldValues(mapping);
     kinds = target.table().types().stream().map(Type::kind).toArray(Kind[]::new);
+    inKey = new boolean[kinds.length];
+    target.table().key().forEach(position -> inKey[position] = true);
     readers = new ValueReader[kinds.length];
     Arrays.setAll(readers, position -> this.target.reader(position, false, zone));
   }
@@ -90,7 +93,11 @@ public final class FieldRows implements Batches {
       body.rowBytes = 0;
     }
     try {
-      return source.next(values);
+      boolean found = source.next(values);
+      if (found && values.isKept()) {
+        values.requireRestIsObject();
+      }
+      return found;
     } catch (WinnowException failure) {
       throw failure.state().equals(SqlState.UNAVAILABLE)
           ? failure
@@ -126,10 +133,13 @@ public final class FieldRows implements Batches {
 
   private void addValue(int slot, ColumnBuilder column) {
     try {
-      if (values.held(slot) == Held.FLOAT && target.table().key().contains(slot)) {
+      if (values.held(slot) == Held.FLOAT && inKey[slot]) {
         throw new WinnowException(
             ValueErrors.LOSES_PART,
             "a key cannot be a floating-point number, which may have lost digits");
+      }
+      if (values.held(slot) == Held.NUMBER && !inKey[slot]) {
+        values.dropZeroFraction(slot, kinds[slot]);
       }
       values.restate(slot, kinds[slot], epoch);
       readers[slot].read(values.bytes(), values.from(slot), values.to(slot), column);

@@ -56,6 +56,7 @@ public final class FieldValues {
   }
 
   private final int conditions;
+  private final String rest;
   private final boolean rejectsNulls;
   private ByteSink text = new ByteSink(256);
   private Held[] held = {};
@@ -68,9 +69,12 @@ public final class FieldValues {
   private int valueStart;
   private long conditionsMet;
   private @Nullable String unknown;
+  private boolean restUnreachable;
+  private boolean everHadRest;
 
   public FieldValues(Mapping mapping) {
     conditions = mapping.where().size();
+    rest = String.join(".", mapping.rest());
     rejectsNulls = mapping.unknownFields() == Mapping.UnknownFields.REJECT;
   }
 
@@ -84,6 +88,7 @@ public final class FieldValues {
     valueStart = 0;
     conditionsMet = 0;
     unknown = null;
+    restUnreachable = false;
   }
 
   /** Where a reader writes a value before it calls {@link #end}. */
@@ -98,6 +103,7 @@ public final class FieldValues {
     }
     if (field.isObject) {
       field.children.values().forEach(inner -> mark(inner, Held.UNREACHABLE));
+      restUnreachable |= field.isRest;
     }
     fill(field, what);
   }
@@ -157,6 +163,7 @@ public final class FieldValues {
       set(slot, what);
     }
     conditionsMet &= ~field.condition;
+    restUnreachable = field.isRest ? what == Held.UNREACHABLE : restUnreachable;
     if (field.isObject) {
       field.children.values().forEach(inner -> mark(inner, what));
     }
@@ -169,11 +176,13 @@ public final class FieldValues {
 
   /** Notes that a field is an object, and says whether any field inside it is wanted. */
   boolean enter(FieldNode field) {
+    everHadRest |= field.isRest;
     fill(field, Held.NESTED);
     return field.isObject;
   }
 
   void putNull(FieldNode field) {
+    everHadRest |= field.isRest;
     fill(field, Held.NULL);
   }
 
@@ -225,6 +234,19 @@ public final class FieldValues {
     return Long.bitCount(conditionsMet) == conditions;
   }
 
+  /** Throws if the map's * stands for a list or a plain value, whose content would be lost. */
+  public void requireRestIsObject() {
+    if (restUnreachable) {
+      throw invalid(
+          "the map looks for the fields of " + rest + " inside an array or a plain value");
+    }
+  }
+
+  /** Whether any row so far had the field that the map's * stands for. */
+  public boolean everHadRest() {
+    return everHadRest || rest.isEmpty();
+  }
+
   /** The first field that no column takes, if that is an error. */
   public @Nullable String unknown() {
     return unknown;
@@ -256,6 +278,11 @@ public final class FieldValues {
     switch (held[slot]) {
       case TEXT, NUMBER -> {
         if (epoch != null
+            && column == Kind.DATE
+            && held[slot] == Held.NUMBER
+            && epoch.restateDays(bytes(), from(slot), to(slot), text)) {
+          endAt(slot, Held.TEXT);
+        } else if (epoch != null
             && column.isTime()
             && epoch.restate(bytes(), from(slot), to(slot), text)) {
           endAt(slot, Held.INSTANT);
@@ -285,6 +312,10 @@ public final class FieldValues {
   }
 
   private void restateFix(int slot, Kind column, @Nullable Epoch epoch) {
+    if (column == Kind.BYTEA) {
+      restateBytes(slot, column);
+      return;
+    }
     if (!column.isTime()) {
       dropZeroFraction(slot, column);
       return;
@@ -296,7 +327,8 @@ public final class FieldValues {
     restate(slot, column, epoch);
   }
 
-  private void dropZeroFraction(int slot, Kind column) {
+  /** Makes 100.0 a value for a column of integers. */
+  void dropZeroFraction(int slot, Kind column) {
     if (column.isInteger()) {
       int last = to(slot) - 1;
       while (last > from(slot) && bytes()[last] == '0') {

@@ -235,12 +235,26 @@ public final class FixFields implements MessageDecoder, FieldReader {
   private int delimiterFrom(int from, int limit) {
     for (int found = from; found < limit; found++) {
       found = Bytes.indexOf(text, found, limit, delimiter[0]);
-      if (found < limit && (delimiter.length == 1 || isAt(found, delimiter))) {
+      if (found < limit && (delimiter[0] == SOH || endsField(found, limit))) {
         return found;
       }
     }
     at = limit;
     throw cutShort(limit);
+  }
+
+  /** A log's sign for SOH is text unless a tag follows it. The checksum shows a wrong choice. */
+  private boolean endsField(int place, int limit) {
+    int tag = place + delimiter.length;
+    int after = tag;
+    while (after < limit && isDigit(text[after])) {
+      after++;
+    }
+    return isAt(place, delimiter)
+        && (after >= limit
+            || text[after] == '\n'
+            || text[after] == '\r'
+            || (after > tag && text[after] == '='));
   }
 
   /** Returns false if a column has a value of this tag already. */

@@ -110,7 +110,7 @@ public final class JsonFields implements FieldReader {
     if (array) {
       readArray(json, into);
     } else {
-      readObject(json, root, into);
+      readOutermost(json, into);
     }
     return true;
   }
@@ -126,25 +126,61 @@ public final class JsonFields implements FieldReader {
     }
   }
 
-  private static void readObject(JsonParser json, FieldNode object, FieldValues into)
+  /** In Kafka Connect's envelope the row is the payload, unless the mapping names that. */
+  private void readOutermost(JsonParser json, FieldValues into) throws IOException {
+    ConnectSchema schema = null;
+    boolean hadPayload = false;
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      FieldNode field = root.child(name);
+      boolean object = json.nextToken() == JsonToken.START_OBJECT;
+      if (object && name.equals("schema") && !field.isWanted()) {
+        schema = ConnectSchema.read(json);
+        if (schema == null) {
+          into.enter(field);
+        } else if (hadPayload) {
+          throw FieldValues.invalid("the row's schema must come before its payload");
+        }
+      } else if (object && name.equals("payload")) {
+        hadPayload = true;
+        readValue(json, schema == null || field.isWanted() ? field : root, schema, into);
+      } else {
+        readValue(json, field, null, into);
+      }
+    }
+    if (schema != null && !hadPayload) {
+      into.enter(root.child("schema"));
+    }
+  }
+
+  private static void readValue(
+      JsonParser json, FieldNode field, @Nullable ConnectSchema schema, FieldValues into)
+      throws IOException {
+    if (schema != null && field.takesValue() && schema.put(json, field, into)) {
+      return;
+    }
+    JsonToken value = json.currentToken();
+    if (value == JsonToken.START_OBJECT) {
+      if (into.enter(field)) {
+        readObject(json, field, schema, into);
+      } else {
+        json.skipChildren();
+      }
+    } else if (value == JsonToken.START_ARRAY) {
+      into.end(field, Held.NESTED);
+      json.skipChildren();
+    } else if (value == JsonToken.VALUE_NULL) {
+      into.putNull(field);
+    } else {
+      into.end(field, field.takesValue() ? copy(json, into.out()) : Held.TEXT);
+    }
+  }
+
+  private static void readObject(
+      JsonParser json, FieldNode object, @Nullable ConnectSchema schema, FieldValues into)
       throws IOException {
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      FieldNode field = object.child(name);
-      JsonToken value = json.nextToken();
-      if (value == JsonToken.START_OBJECT) {
-        if (into.enter(field)) {
-          readObject(json, field, into);
-        } else {
-          json.skipChildren();
-        }
-      } else if (value == JsonToken.START_ARRAY) {
-        into.end(field, Held.NESTED);
-        json.skipChildren();
-      } else if (value == JsonToken.VALUE_NULL) {
-        into.putNull(field);
-      } else {
-        into.end(field, field.takesValue() ? copy(json, into.out()) : Held.TEXT);
-      }
+      json.nextToken();
+      readValue(json, object.child(name), schema == null ? null : schema.field(name), into);
     }
   }
 

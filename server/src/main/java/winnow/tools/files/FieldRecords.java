@@ -47,6 +47,7 @@ final class FieldRecords implements Records {
   private final Map<String, Integer> slots = new LinkedHashMap<>();
   private final Deque<Line> ahead = new ArrayDeque<>();
   private final BitSet used = new BitSet();
+  private final BitSet withBytes = new BitSet();
   private final ByteSink scratch = new ByteSink(0);
   private final List<String> names;
   private final int width;
@@ -114,16 +115,23 @@ final class FieldRecords implements Records {
       while (!pending) {
         values.clear();
         if (!reader.next(values)) {
-          return false;
+          break;
         }
         pending = values.isKept();
         leftOut += pending ? 0 : 1;
       }
+      values.requireRestIsObject();
     } catch (WinnowException failure) {
       boolean encoding = failure.state().equals(ValueErrors.BAD_ENCODING);
       throw Problems.at(
           "line " + reader.line(),
           encoding ? Problems.of(failure.getMessage(), TextFile.SAY_ENCODING) : failure);
+    }
+    if (!pending) {
+      if (!used.isEmpty() && !values.everHadRest()) {
+        throw Problems.of("no row has the field " + String.join(".", mapping.rest()));
+      }
+      return false;
     }
     if (table != null && values.unknown() != null) {
       throw Problems.of(
@@ -147,6 +155,9 @@ final class FieldRecords implements Records {
         continue;
       }
       used.set(slot);
+      if (held == Held.BYTES) {
+        withBytes.set(slot);
+      }
       try {
         if (held != Held.NULL) {
           values.restate(slot, kind(slot), reading.epoch);
@@ -205,6 +216,11 @@ final class FieldRecords implements Records {
         .filter(slot -> !used.get(slot))
         .mapToObj(names::get)
         .toList();
+  }
+
+  @Override
+  public @Nullable Type type(int column) {
+    return table == null && withBytes.get(column) ? Type.BYTEA : null;
   }
 
   @Override

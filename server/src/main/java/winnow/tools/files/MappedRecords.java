@@ -92,6 +92,13 @@ final class MappedRecords extends ChangedRecords {
     if (paths.isEmpty()) {
       throw Problems.of("--map and --where need a header that has their fields");
     }
+    if (paths.stream()
+        .noneMatch(
+            path ->
+                Collections.indexOfSubList(path.subList(0, path.size() - 1), mapping.rest())
+                    == 0)) {
+      throw Problems.of("no row has fields inside " + String.join(".", mapping.rest()));
+    }
     names.addAll(Collections.nCopies(paths.size(), ""));
     IntStream.range(0, paths.size()).forEach(cells::add);
     for (int cell = 0; cell < paths.size(); cell++) {

@@ -131,6 +131,7 @@ final class ParquetRecords implements Records {
       FieldNode field = root;
       int depth = 0;
       while (field.isObject()
+          && !field.takesValue()
           && node instanceof SchemaNode.GroupNode group
           && (depth == 0 || (group.isStruct() && group.maxRepetitionLevel() == 0))) {
         String name = path.get(depth++);

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
@@ -45,7 +46,8 @@ class MessageFormatsTest {
               new Field("at", Type.TIMESTAMPTZ, false),
               new Field("note", Type.TEXT, false),
               new Field("day", Type.DATE, false),
-              new Field("blob", Type.BYTEA, false)),
+              new Field("blob", Type.BYTEA, false),
+              new Field("lots", Type.INT4, false)),
           List.of(0));
 
   private static final String AVRO =
@@ -154,6 +156,8 @@ class MessageFormatsTest {
           '' | {"trade_id":1,"new":0} | error: no such column (MESSAGE trades, line 1, column new)
           unknown_fields:reject | {"trade_id":1,"new":null} | error: no such column
           unknown_fields:skip | [{"trade_id":1,"new":{"a":[1]}},{"trade_id":2}] | 1/2
+          '' | {"trade_id":1,"lots":100.0} | 1,,,,,,100
+          '' | {"trade_id":1,"lots":100.50} | error: invalid input syntax for type integer
           '' | [] | error: holds no row
           '' | {"trade_id":1,"TRADE_ID":2} | error: appears twice
           '' | {"trade_id":1,"note":{}} | error: holds an object or an array
@@ -172,6 +176,14 @@ class MessageFormatsTest {
           map:* = after.*;where:op = c, op = r | {"after":{"trade_id":1},"op":"c"} {"after":[],"op":"d"} {"after":{"trade_id":2},"op":"r"} | 1/2
           where:note = a, amount = 1.5 | {"trade_id":1,"note":"a"} {"trade_id":2,"note":"a","amount":1.5} | 2,1.50,,a
           map:trade_id = $key, amount = $offset, at = $time, note = $header.a.b, blob = $key | {} | 42,9.00,1970-01-01 00:00:01.5+00,head,,\\x3432
+          '' | {"trade_id":1.0} | error: invalid input syntax for type bigint
+          epoch:micros;round:true | {"trade_id":1,"day":20454} {"trade_id":2,"day":-1} {"trade_id":3,"day":2932896} | 1,,,,2026-01-01/2,,,,1969-12-31/3,,,,9999-12-31
+          epoch:seconds | {"trade_id":1,"day":86400} {"trade_id":2,"day":1767312000} | 1,,,,1970-01-02/2,,,,2026-01-02
+          map:trade_id = $key, * = after | {"after":"{}"} | error: fields of after inside an array or a plain value
+          map:trade_id = $key, * = a.b | {"a":[{"b":{"amount":1}}]} | error: fields of a.b inside an array
+          map:note = amount.currency | {"trade_id":1,"amount":{"value":1,"currency":"EUR"}} | error: holds an object or an array
+          '' | {"trade_id":1,"schema":{"type":"struct"}} | error: column schema
+          unknown_fields:skip | {"schema":{"type":[1],"fields":[[],2]},"payload":{"amount":1},"trade_id":1} | 1
           map:trade_id = $partition, note = $header.none | {} | 3
           map:id = trade_id | {} | error: column "id", which the table lacks
           map:trade_id | {} | error: map lists COLUMN = FIELD
@@ -182,6 +194,73 @@ class MessageFormatsTest {
           """)
   void fieldsBecomeColumnsAsTheOptionsSay(String options, String message, String expected) {
     expect(read(options, "", message.getBytes(UTF_8)), expected);
+  }
+
+  /** Kafka Connect's envelope around a row of trade 1 and one more field. */
+  private static byte[] enveloped(String field, String type, String value) {
+    return """
+        {"schema":{"type":"struct","fields":[{"type":"struct","fields":[{%s,"field":"%s"}],"field":"after"}]},
+         "payload":{"after":{"trade_id":1,"%s":%s},"op":"c"}}"""
+        .formatted(type, field, field, value)
+        .getBytes(UTF_8);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          amount | "type":"bytes","name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"2"} | "2093" | 1,-24044.89
+          amount | "type":"bytes","name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"2"} | 2093 | 1,2093.00
+          amount | "type":"bytes","name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"2"} | "1.5" | error: base64
+          amount | "type":"bytes","name":"org.apache.kafka.connect.data.Decimal" | "2093" | error: lacks its scale
+          amount | "type":"struct","name":"io.debezium.data.VariableScaleDecimal" | {"scale":1,"value":"MDk="} | 1,1234.50
+          amount | "type":"struct","name":"io.debezium.data.VariableScaleDecimal" | null | 1
+          amount | "type":"string" | "2093" | 1,2093.00
+          at | "type":"int64","name":"org.apache.kafka.connect.data.Timestamp" | 1500 | 1,,1970-01-01 00:00:01.5+00
+          at | "type":"int64","name":"io.debezium.time.MicroTimestamp" | 1769869800123456 | 1,,2026-01-31 13:30:00.123456+00
+          note | "type":"int64","name":"io.debezium.time.MicroTime" | 52200500000 | 1,,,14:30:00.5
+          day | "type":"int32","name":"io.debezium.time.Date" | 20454 | 1,,,,2026-01-01
+          blob | "type":"bytes" | "AP8Q" | 1,,,,,\\x00ff10
+          """)
+  void jsonWithKafkaConnectsSchemaIsReadByIt(
+      String field, String type, String value, String expected) {
+    byte[] message = enveloped(field, type, value);
+    expect(read("map:* = after;where:op = c", "", message), expected);
+    expect(read("map:* = payload.after;where:payload.op = c", "", message), expected);
+  }
+
+  @Test
+  void aSchemaAfterItsPayloadIsRefused() {
+    String sorted = "{\"payload\":{\"trade_id\":1},\"schema\":{\"type\":\"struct\"}}";
+    expect(read("map:* = payload", "", sorted.getBytes(UTF_8)), "error: must come before");
+  }
+
+  @Test
+  void aDecimalInBase64IsKnownWithoutItsSchema() throws Exception {
+    String row = read("", "", "{\"trade_id\":1,\"amount\":\"2093\"}".getBytes(UTF_8));
+    KnownBug.shows("the row", () -> assertThat(row).as("the row").isEqualTo("1,-24044.89"));
+  }
+
+  @Test
+  void debeziumsAvroDecimalMayHaveAScaleOfItsOwn() throws IOException {
+    String schema =
+        """
+        {"type": "record", "name": "T", "fields": [{"name": "trade_id", "type": "long"},
+          {"name": "amount", "type": {"type": "record", "name": "io.debezium.data.VariableScaleDecimal",
+            "fields": [{"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}]}}]}""";
+    byte[] message =
+        Samples.avro(schema, "{\"trade_id\":1,\"amount\":{\"scale\":1,\"value\":\"09\"}}");
+    expect(read("format:avro", schema, message), "1,1234.50");
+    expect(read("format:avro;map:* = aftr", schema), "error: the schema has no field aftr");
+  }
+
+  @Test
+  void moneyFeedsTheColumnOfItsNameWhileItsCurrencyIsMapped() throws IOException {
+    String proto = PROTO.replace("Money price", "Money amount");
+    byte[] message =
+        Samples.protobuf(proto, "amount { currency_code: 'EUR' units: 5 }").toByteArray();
+    expect(read("format:protobuf;map:note = amount.currency_code", proto, message), "0,5.00,,EUR");
   }
 
   @Test
@@ -328,10 +407,17 @@ class MessageFormatsTest {
                 "trade_id: 1 cash { exact { value: 'a' scale: 2 } } at { seconds: 1 } fee { value: 3 } day { year: 1 }")
             .toByteArray();
     byte[] fix = Samples.fix("17=1|95=3|96=a|b|60=20260131-14:30:00|").getBytes(UTF_8);
+    byte[] json =
+        enveloped(
+            "amount",
+            "\"name\":\"io.debezium.data.VariableScaleDecimal\"",
+            "{\"scale\":1,\"value\":\"MDk=\"}");
+    Random ofJson = new Random(43);
     Random random = new Random(42);
     for (int round = 0; round < 1500; round++) {
       assertThat(
               List.of(
+                  read("map:* = after", "", damaged(json, ofJson)),
                   readAvro(damaged(avro, random)),
                   read(
                       "format:protobuf;map:amount = cash.exact, note = fee",
@@ -369,6 +455,22 @@ class MessageFormatsTest {
     expect(
         readFix(messages.replace("\1", delimiter)),
         "5,10.50,2026-01-31 14:30:00.123+00,,2026-01-30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "^", "^A"})
+  void aFixTextMayHoldTheSignThatItsLogWritesForSoh(String sign) {
+    String text = "late" + sign + " 2 lots" + sign;
+    expect(readFix(Samples.fix("35=8|96=" + text + "|17=5|").replace("\1", sign)), "5,,," + text);
+    expect(
+        readFix(Samples.fix("35=8|17=5|58=a" + sign + "381=9|").replace("\1", sign)),
+        "error: has the checksum");
+  }
+
+  @Test
+  void fixDataGoesIntoByteaAsItIs() {
+    byte[] message = Samples.fix("17=5|95=5|96=\\x41\0|").getBytes(UTF_8);
+    expect(read("format:fix;map:trade_id = 17, blob = 96", "", message), "5,,,,,\\x5c78343100");
   }
 
   @Test

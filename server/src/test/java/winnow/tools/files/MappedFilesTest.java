@@ -108,6 +108,22 @@ class MappedFilesTest {
     for (String text : List.of("{\"id\":\"a\",\"sum\":1}", "id,sum\na,1")) {
       assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map amount=sun", file(text)))
           .hasMessageContaining("no row has the field sun");
+      assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map id=id --map *=aftr", file(text)))
+          .hasMessageContainingAll("no row has", "aftr");
+      assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map id=id --map *=sum", file(text)))
+          .hasMessageContainingAll("inside", "sum");
+    }
+  }
+
+  @Test
+  void aMadeTableHasByteaForBytes() throws Exception {
+    String json =
+        """
+        {"schema":{"type":"struct","fields":[{"field":"after","fields":[{"type":"bytes","field":"blob"}]}]},
+         "payload":{"after":{"id":1,"blob":"AP8Q"}}}""";
+    try (Records records = TextFile.records(file(json), DryRuns.reading("--map *=after"), null)) {
+      assertThat(TableProposal.of("t", records, SmallFiles.lines(records), List.of("id")).types())
+          .containsExactly(Type.INT8, Type.BYTEA);
     }
   }
 
@@ -170,10 +186,11 @@ class MappedFilesTest {
     }
   }
 
-  @Test
-  void protobufMessagesFollowTheirLengths() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"t.proto", "T.PROTO"})
+  void protobufMessagesFollowTheirLengths(String schemaFile) throws Exception {
     String proto = "syntax = \"proto3\"; message T { string id = 1; int64 amount = 2; }";
-    String options = "--schema " + Files.writeString(folder.resolve("t.proto"), proto);
+    String options = "--schema " + Files.writeString(folder.resolve(schemaFile), proto);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Samples.protobuf(proto, "id: 'a' amount: 5").writeDelimitedTo(bytes);
     Samples.protobuf(proto, "id: 'b'").writeDelimitedTo(bytes);
