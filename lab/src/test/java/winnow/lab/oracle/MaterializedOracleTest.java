@@ -29,6 +29,11 @@ class MaterializedOracleTest {
       CREATE TABLE fills (id int, version int, cancelled bool, account text, symbol varchar(9), desk char(3), lot int2,
         quantity bigint, price numeric(18,4), wide numeric(30,2), rate float8, at timestamptz, PRIMARY KEY (id, version))""";
 
+  private static final String LATEST =
+      """
+      CREATE SCHEMA latest; CREATE VIEW latest.fills AS
+      SELECT * FROM (SELECT DISTINCT ON (id) * FROM public.fills ORDER BY id, version DESC) f WHERE NOT cancelled""";
+
   /** Each wave has new trades, resends, and versions above and below those that are there. */
   private static final String WAVE =
       """
@@ -78,15 +83,15 @@ class MaterializedOracleTest {
           List.of("SELECT DISTINCT symbol, lot FROM @", "SELECT lot FROM v WHERE symbol = 'S9'"));
 
   @ParameterizedTest
-  @ValueSource(strings = {"fills"})
+  @ValueSource(strings = {"fills", "latest.fills"})
   void viewsEqualTheirQueriesNowAndAtEarlierWatermarks(String source, @TempDir Path dir)
       throws Exception {
     try (Postgres postgres = Postgres.start("fsync=off");
         ProcessCluster cluster = ProcessCluster.start(dir, 3, "extent.rows=900");
         Connection winnow = cluster.connect(0);
         Connection reference = postgres.endpoints().connect(0)) {
-      execute(winnow, TABLE);
-      execute(reference, TABLE);
+      execute(winnow, TABLE + " WITH (version_column = version, cancel_column = cancelled)");
+      execute(reference, TABLE + "; " + LATEST);
       for (Connection server : List.of(winnow, reference)) {
         execute(server, "SET TIME ZONE 'America/New_York'; " + WAVE.formatted(0, 1));
       }

@@ -3,15 +3,19 @@ package winnow.query.engine;
 import java.util.List;
 import java.util.Objects;
 import winnow.base.row.Batches;
+import winnow.base.row.WinnowException;
 import winnow.query.engine.kept.GroupMerge;
 import winnow.query.engine.kept.KeptAggregate;
 import winnow.query.engine.kept.KeptLayout;
+import winnow.query.exec.Streams;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.read.Fragment;
 import winnow.query.read.ReadPlan;
 
 /** Computes from a table what the stored groups of an aggregate gained between two watermarks. */
 final class GroupChanges {
+
   private GroupChanges() {}
 
   /** A bound plan of the stored keys and states of the groups that pass a condition. */
@@ -35,9 +39,26 @@ final class GroupChanges {
     }
 
     Plan.Scan scan = (Plan.Scan) bound.input();
-    Batches added =
-        query.remote(
-            query.fragment(bound.as(Plan.Phase.PARTIAL, scan), List.of()), query.plan(from, scan));
-    return merge.sort(added);
+    Fragment states = query.fragment(bound.as(Plan.Phase.PARTIAL, scan), List.of());
+    Batches added = query.remote(states, query.plan(from, scan));
+    if (!layout.subtracts()) {
+      return merge.sort(added);
+    }
+    Batches taken =
+        Streams.map(
+            superseded(from, query, states), query.execution().projection(layout.negation()));
+    return merge.sort(Streams.concat(2, part -> part == 0 ? added : taken));
+  }
+
+  /** What a fragment had made at a watermark of the rows that have since left {@code latest}. */
+  private static Batches superseded(long from, Query query, Fragment states) {
+    Fragment former = states.inMode(Plan.Mode.UNCANCELLED);
+    return query.remote(
+        former,
+        WinnowException.await(
+            query
+                .shared()
+                .reads()
+                .superseded(query.state(), states.scan().table().id(), from, query.watermark())));
   }
 }
