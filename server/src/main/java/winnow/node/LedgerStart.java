@@ -12,6 +12,7 @@ import winnow.base.net.NettyNetwork;
 import winnow.base.net.Secrets;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.raft.NodePaths;
 import winnow.cluster.raft.RaftLedger;
 import winnow.cluster.raft.membership.VoterRecord;
 
@@ -42,7 +43,7 @@ final class LedgerStart {
     RaftLedger ledger =
         RaftLedger.start(
             host,
-            config.folder(),
+            new NodePaths(config.folder(), secrets == null ? null : secrets.folder()),
             voters,
             config.place(),
             seeds,

@@ -3,6 +3,7 @@ package winnow.cluster.raft;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.stream.Stream;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -14,10 +15,12 @@ import winnow.cluster.raft.membership.Predecessor;
  * Whom a voter waits for, as it tells its operator.
  *
  * @param at the waiting node's SQL address
+ * @param secrets its secrets folder, or empty
  * @param waitedMillis negative if it does not wait
  * @param enoughLogs whether giving the absent up would let the others go on
  */
-public record Absentees(String at, long waitedMillis, List<Absentee> absent, boolean enoughLogs) {
+public record Absentees(
+    String at, String secrets, long waitedMillis, List<Absentee> absent, boolean enoughLogs) {
   /**
    * One of them.
    *
@@ -54,7 +57,7 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
 
   public static final long COMPLAINT_MILLIS = 15_000;
 
-  public static final Absentees NONE = new Absentees("", -1, List.of(), true);
+  public static final Absentees NONE = new Absentees("", "", -1, List.of(), true);
 
   static String sqlAddress(Cluster cluster, int id) {
     Member member = cluster.member(id);
@@ -123,8 +126,14 @@ public record Absentees(String at, long waitedMillis, List<Absentee> absent, boo
   }
 
   private String giveUpCommand() {
-    return absent.stream()
-        .map(Absentee::name)
-        .collect(joining(" ", "'winnow give-up --at " + at + " ", "'"));
+    Stream<String> options =
+        secrets.isEmpty() ? Stream.of("--at", at) : Stream.of("--at", at, "--secrets", secrets);
+    return Stream.concat(options, absent.stream().map(Absentee::name))
+        .map(Absentees::forShell)
+        .collect(joining(" ", "'winnow give-up ", "'"));
+  }
+
+  private static String forShell(String word) {
+    return word.matches("[\\w./:-]+") ? word : '"' + word.replaceAll("[\"$`\\\\]", "\\\\$0") + '"';
   }
 }

@@ -32,6 +32,7 @@ final class Ballots {
   private final Network network;
   private final ElectionTimer timer;
   private final RaftFolder folder;
+  private final RestartNote note;
   private final Supplier<Floor> floor;
   private final BooleanSupplier trustsLeader;
   private final long run;
@@ -45,6 +46,7 @@ final class Ballots {
   Ballots(
       Host host,
       RaftFolder folder,
+      RestartNote note,
       Incarnations incarnations,
       Supplier<Floor> floor,
       BooleanSupplier trustsLeader) {
@@ -55,6 +57,7 @@ final class Ballots {
     this.network = host.network();
     timer = new ElectionTimer(RatisOptions.timeoutMillis(host.settings()));
     this.folder = folder;
+    this.note = note;
     this.floor = floor;
     this.trustsLeader = trustsLeader;
     run = host.random().nextLong(1, Long.MAX_VALUE);
@@ -67,6 +70,10 @@ final class Ballots {
 
   RaftFolder folder() {
     return folder;
+  }
+
+  RestartNote note() {
+    return note;
   }
 
   ElectionTimer timer() {
@@ -122,6 +129,7 @@ final class Ballots {
         // A vote waits for this twice: on the candidate, and on the voter.
         timer.noteVote(term, 2 * (host.patience().awakeMillis() - startMillis));
       }
+      note.promise(term);
       durableTerm = term;
     }
   }
@@ -150,10 +158,16 @@ final class Ballots {
         throw new IOException("a voter has restarted since it voted in this election");
       }
     }
-    if (!incarnations.all().equals(knownAtElection)) {
+    if (incarnations.all().entrySet().stream().anyMatch(this::isNewClaim)) {
       throw new IOException("a voter has restarted since this election began");
     }
     return reply;
+  }
+
+  private boolean isNewClaim(Map.Entry<Integer, Incarnation> known) {
+    return !known
+        .getValue()
+        .continues(knownAtElection.getOrDefault(known.getKey(), Incarnation.NONE));
   }
 
   private CompletableFuture<Boolean> confirm(Vote vote) {

@@ -44,6 +44,7 @@ public final class Core implements Voter.Sink {
   private final Host host;
   private final Loop loop;
   private final Roster roster;
+  private final RestartNote note;
   private final VoterRecord record;
   private final RandomGenerator random;
   private final Counter entries;
@@ -65,7 +66,15 @@ public final class Core implements Voter.Sink {
   private boolean closed;
 
   /** Call it on the loop, so that no message is taken before all the parts exist. */
-  Core(Host host, Loop loop, Loop chores, Roster roster, RaftFolder folder, VoterRecord record) {
+  Core(
+      Host host,
+      Loop loop,
+      Loop chores,
+      Roster roster,
+      RaftFolder folder,
+      RestartNote note,
+      VoterRecord record) {
+    this.note = note;
     this.host = host;
     this.loop = loop;
     this.roster = roster;
@@ -75,7 +84,7 @@ public final class Core implements Voter.Sink {
     replica = new Replica(loop);
     history =
         new History(Math.min(MAX_RECENT_BYTES, HeapShare.LEDGER_HISTORY.of(host)), this::advanced);
-    voter = new Voter(host, chores, roster, folder, this);
+    voter = new Voter(host, chores, roster, folder, note, this);
     proposer = new Proposer(host, loop, roster.self(), this::append);
     ImageTransfer images = new ImageTransfer(host, loop, chores, history);
     feed =
@@ -187,6 +196,7 @@ public final class Core implements Voter.Sink {
 
   @Override
   public void commit(LedgerEntry entry) {
+    note.promise(new LogEnd(entry.term(), entry.index()));
     loop.execute(
         () -> {
           history.offer(entry);

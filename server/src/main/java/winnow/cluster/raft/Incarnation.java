@@ -20,6 +20,16 @@ public record Incarnation(long rank, long draw) implements Comparable<Incarnatio
     return ORDER.compare(this, other);
   }
 
+  /** Of the next process, if that takes over this one's {@link RestartNote}. */
+  Incarnation next() {
+    return new Incarnation(rank, draw + 1);
+  }
+
+  /** Whether this is the other, or has come from it by {@link #next}. */
+  boolean continues(Incarnation other) {
+    return rank == other.rank && (draw - other.draw) >>> Integer.SIZE == 0;
+  }
+
   public boolean outranks(Incarnation other) {
     return compareTo(other) > 0;
   }

@@ -2,6 +2,7 @@ package winnow.cluster.raft;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import winnow.base.host.Host;
 
 /**
@@ -13,12 +14,13 @@ import winnow.base.host.Host;
  * voter takes no call from the earlier, and tells each candidate. A leader that was elected before
  * is among those surveyed. So no leader counts the earlier process for anything that the later
  * one's floor lacks. A restarted voter learns them again from its {@link IncarnationFile} and in
- * its own survey.
+ * its own survey, and a leader passes them on, so that voters which are added know them too.
  */
 public final class Incarnations {
   private final int self;
   private volatile Map<Integer, Incarnation> latest = Map.of();
   private volatile Incarnation own = Incarnation.NONE;
+  private Consumer<Map<Integer, Incarnation>> listener = _ -> {};
 
   public Incarnations(int self) {
     this.self = self;
@@ -54,6 +56,28 @@ public final class Incarnations {
     }
   }
 
+  /** Surveys under the incarnation of a process that has ended, unless a later one is known. */
+  synchronized boolean inherit(Incarnation ended) {
+    boolean isLast = !of(self).outranks(ended);
+    own = isLast ? ended : own;
+    return isLast;
+  }
+
+  /**
+   * Once that survey is over. This outranks no other claim. It lets the others find the note out,
+   * should a snapshot of the machine's memory bring it back.
+   */
+  synchronized void succeed() {
+    own = own.next();
+    learn(self, own);
+  }
+
+  /** Tells all that is known, now and before anybody else sees a change. */
+  synchronized void report(Consumer<Map<Integer, Incarnation>> to) {
+    listener = to;
+    to.accept(latest);
+  }
+
   void learn(Map<Integer, Incarnation> heard) {
     heard.forEach(this::learn);
   }
@@ -62,6 +86,7 @@ public final class Incarnations {
     if (heard.outranks(of(member))) {
       Map<Integer, Incarnation> next = new HashMap<>(latest);
       next.put(member, heard);
+      listener.accept(next);
       latest = Map.copyOf(next);
     }
   }

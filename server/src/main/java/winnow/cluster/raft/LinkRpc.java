@@ -47,6 +47,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   private final LogMachine machine;
   private final Map<Integer, Long> answeredAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Long> reachedAtMillis = new ConcurrentHashMap<>();
+  private final Map<Integer, Map<Integer, Incarnation>> told = new ConcurrentHashMap<>();
   private volatile boolean displaced;
   private volatile Supplier<@Nullable StandIn> standIn = () -> null;
 
@@ -141,6 +142,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
       RaftCall.Kind kind, RaftRpcRequestProto header, MessageLite request, long timeoutMillis) {
     int to = Peers.member(RaftPeerId.valueOf(header.getReplyId()));
     Incarnations incarnations = ballots.incarnations();
+    Map<Integer, Incarnation> known = incarnations.all();
     return network
         .call(
             to,
@@ -148,6 +150,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
                 caller.get(),
                 ballots.incarnation(),
                 incarnations.of(to),
+                known.equals(told.get(to)) ? Map.of() : known,
                 kind,
                 request.toByteArray()),
             timeoutMillis)
@@ -159,6 +162,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
             })
         .thenApply(
             reply -> {
+              told.put(to, known);
               incarnations.learn(reply.incarnations());
               return reply.answer();
             });
@@ -167,6 +171,10 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   /** Whether some voter has taken another process for this member. */
   boolean isDisplaced() {
     return displaced || ballots.incarnations().isOutranked();
+  }
+
+  RestartNote note() {
+    return ballots.note();
   }
 
   Incarnation incarnation() {

@@ -1,11 +1,13 @@
 package winnow.cluster.raft;
 
+import java.util.Map;
 import winnow.base.host.Request;
 
 /**
  * What one node tells a voter that has restarted, or has lost the leader.
  *
  * @param incarnation the latest that it knows of its own member
+ * @param known the latest that it knows of each member, no earlier than its status
  * @param committed an index that it knows to have been committed
  * @param leads whether it is the leader of its term
  * @param leaderless whether it runs Ratis and hears no leader
@@ -14,6 +16,7 @@ import winnow.base.host.Request;
 record LogClaim(
     LogStatus status,
     Incarnation incarnation,
+    Map<Integer, Incarnation> known,
     long committed,
     boolean leads,
     boolean leaderless,

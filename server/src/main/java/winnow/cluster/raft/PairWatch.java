@@ -70,6 +70,7 @@ final class PairWatch {
   Absentees absentees() {
     return new Absentees(
         Absentees.sqlAddress(roster.cluster(), roster.self()),
+        roster.secrets(),
         leaderlessMillis,
         missing.stream()
             .map(id -> Absentee.member(roster.cluster(), id, Absentees.Role.PARTNER))

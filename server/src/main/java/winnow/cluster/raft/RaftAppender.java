@@ -19,6 +19,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 
@@ -120,6 +121,7 @@ final class RaftAppender extends LogAppenderBase {
     if (request.getEntriesCount() > 0) {
       unansweredEnd = request.getEntriesList().getLast().getIndex();
     }
+    noteCommit();
     follower.updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply = rpc.appendEntries(request, this::askAfterFollower);
     noteAnswer();
@@ -135,6 +137,18 @@ final class RaftAppender extends LogAppenderBase {
                   ? Math.max(0, follower.getNextIndex() - 1)
                   : Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
       default -> refused(reply.getTerm());
+    }
+  }
+
+  /** An append may tell of a commit that counts this leader's copy, and is not applied yet. */
+  private void noteCommit() throws IOException {
+    try {
+      TermIndex last = getRaftLog().getTermIndex(getRaftLog().getLastCommittedIndex());
+      if (last != null) {
+        rpc.note().promise(new LogEnd(last.getTerm(), last.getIndex()));
+      }
+    } catch (IllegalArgumentException | IllegalStateException closed) {
+      throw new IOException("the log is closed", closed);
     }
   }
 

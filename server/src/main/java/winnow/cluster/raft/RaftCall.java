@@ -9,11 +9,19 @@ import winnow.cluster.raft.membership.Tenancy;
  *
  * @param from the caller's incarnation
  * @param to the latest that the caller knows of the member that it calls
+ * @param news all incarnations that the caller knows, unless it has told that member before
  */
-record RaftCall(Tenancy.Caller caller, Incarnation from, Incarnation to, Kind kind, byte[] request)
+record RaftCall(
+    Tenancy.Caller caller,
+    Incarnation from,
+    Incarnation to,
+    Map<Integer, Incarnation> news,
+    Kind kind,
+    byte[] request)
     implements Request<RaftCall.Reply> {
   /**
-   * @param incarnations all that a voter knows, in answer to a candidate
+   * @param incarnations all that a voter knows, in answer to a candidate or to a caller that takes
+   *     it for an earlier process
    */
   record Reply(byte[] answer, Map<Integer, Incarnation> incarnations) {}
 

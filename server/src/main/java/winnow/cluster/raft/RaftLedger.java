@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -77,7 +76,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   private RaftLedger(
       Host host,
-      Path nodeFolder,
+      NodePaths paths,
       VoterRecord record,
       Member.Place place,
       NodeIdentity papers,
@@ -85,17 +84,18 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     this.host = host;
     this.place = place;
     this.papers = papers;
-    roster = new Roster(papers, place.link());
+    roster = new Roster(papers, place.link(), paths.secrets());
     if (!Voter.acceptsDamage(host)) {
       roster.noteCommitted(record.settledIn(clusterId));
     }
     host.network().identify(clusterId, papers.member(), roster);
     loop = host.loop("ledger");
     chores = host.loop("ledger-chores");
-    RaftFolder folder = new RaftFolder(host.disk(), nodeFolder.toAbsolutePath());
+    RaftFolder folder = new RaftFolder(host.disk(), paths.data().toAbsolutePath());
+    RestartNote note = RestartNote.open(paths, papers.identity(), roster.incarnations());
     core =
         WinnowException.await(
-            loop.submit(() -> new Core(host, loop, chores, roster, folder, record)));
+            loop.submit(() -> new Core(host, loop, chores, roster, folder, note, record)));
     core.replica().subscribeToClusterAndCatalog(loop, this::watchForRetirement);
     roster.evicted().whenComplete((_, taken) -> stopped.completeExceptionally(taken));
     Gauge.builder("winnow.ledger.term", core.history()::term).register(host.meters());
@@ -107,14 +107,13 @@ public final class RaftLedger implements Ledger, AutoCloseable {
    * Resumes the member on this disk, or else founds a cluster or joins one. Returns once a
    * linearizable read has succeeded, so it waits for a majority. An interrupt ends the wait.
    *
-   * @param nodeFolder the folder of {@code host.disk()}
    * @param seeds link addresses of any other nodes. They are needed to join, or if all have moved.
    *     A restarted voter also waits for those that its folder does not know.
    * @throws RetiredException if the member has been retired
    */
   public static RaftLedger start(
       Host host,
-      Path nodeFolder,
+      NodePaths paths,
       VoterRecord record,
       Member.Place place,
       List<String> seeds,
@@ -127,21 +126,20 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     CompletableFuture<Roster> joined = new CompletableFuture<>();
     Occupant.serve(host, papers, place.link(), joined);
     if (saved == null && founding != null) {
-      RaftLedger ledger = found(host, nodeFolder, record, place, papers, founding);
+      RaftLedger ledger = found(host, paths, record, place, papers, founding);
       ledger.remember(seeds);
       joined.complete(ledger.roster);
       return ledger;
     }
     if (!papers.hasJoined()) {
-      papers = join(host, nodeFolder, place, seeds, papers);
+      papers = join(host, paths, place, seeds, papers);
     }
     if (Voter.acceptsDamage(host)) {
       LOG.warn(
           "ledger.accept_damage is set, so lost entries go unnoticed. Start without it next time");
       papers = papers.forgetting();
     }
-    RaftLedger ledger =
-        new RaftLedger(host, nodeFolder, record, place, papers, papers.cluster().id());
+    RaftLedger ledger = new RaftLedger(host, paths, record, place, papers, papers.cluster().id());
     joined.complete(ledger.roster);
     return ledger.finish(() -> ledger.resume(seeds));
   }
@@ -159,7 +157,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   /** The papers are written last, so a founding that is cut short leaves no cluster behind. */
   private static RaftLedger found(
       Host host,
-      Path nodeFolder,
+      NodePaths paths,
       VoterRecord record,
       Member.Place place,
       NodeIdentity blank,
@@ -171,7 +169,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     Command found =
         new MemberCommand.Found(
             clusterId, random.nextLong(), founding.tolerance(), papers.identity(), place);
-    RaftLedger ledger = new RaftLedger(host, nodeFolder, record, place, papers, clusterId);
+    RaftLedger ledger = new RaftLedger(host, paths, record, place, papers, clusterId);
     return ledger.finish(
         () -> {
           ledger.core.start(true);
@@ -183,7 +181,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   private static NodeIdentity join(
-      Host host, Path nodeFolder, Member.Place place, List<String> seeds, NodeIdentity blank) {
+      Host host, NodePaths paths, Member.Place place, List<String> seeds, NodeIdentity blank) {
     List<String> others = seeds.stream().filter(seed -> !seed.equals(place.link())).toList();
     if (others.isEmpty()) {
       throw new WinnowException(
@@ -191,7 +189,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           "this folder belongs to no cluster",
           "Use --join to add it to one, or --found to begin a new one.");
     }
-    RaftFolder folder = new RaftFolder(host.disk(), nodeFolder);
+    RaftFolder folder = new RaftFolder(host.disk(), paths.data());
     if (folder.exists()) {
       folder.discard();
     }

@@ -120,7 +120,9 @@ public final class RatisServer {
 
   /** On the voter's loop only. */
   byte[] answer(RaftCall.Kind kind, byte[] request) throws IOException {
-    return calls.answer(kind, request);
+    byte[] reply = calls.answer(kind, request);
+    rpc.note().promise(end());
+    return reply;
   }
 
   /** Starts an election now, as if the leader had handed over. On the voter's loop only. */

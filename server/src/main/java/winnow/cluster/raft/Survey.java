@@ -136,6 +136,23 @@ final class Survey {
   }
 
   /**
+   * Whether a {@link RestartNote} of this voter is still its last, provided that no answer told of
+   * a later incarnation. With this voter, the current ones that have answered must be a majority.
+   * One of them would then know of any process that has voted in its place. A sole voter and the
+   * survivor of two need nobody's answer to do that, so nobody can vouch for them.
+   *
+   * @param committed an index that somebody knows to have been committed
+   */
+  boolean confirmsNote(long committed) {
+    Voters voters = voters();
+    return !answerOf(self).voters().isOnly(self)
+        && voters.current().size() > 2
+        && voters.pair().isEmpty()
+        && voters.hasMajority(atLeast(Trust.CURRENT).or(id -> id == self))
+        && end().index() >= committed;
+  }
+
+  /**
    * The floor for an operator who accepts damage, if this voter is the one to go on alone. That
    * takes an answer from every voter, and too few logs for an election: a voter without a log knows
    * no voters, so Ratis lets it vote for none. All who ask pick the same most recent log.

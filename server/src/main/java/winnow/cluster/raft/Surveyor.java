@@ -20,6 +20,8 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.raft.Absentees.Absentee;
 import winnow.cluster.raft.Absentees.Role;
 import winnow.cluster.raft.membership.MemberAdmission;
@@ -73,7 +75,12 @@ final class Surveyor {
   private final Set<Integer> asking = new HashSet<>();
   private final Set<String> probing = new HashSet<>();
   private @Nullable Survey survey;
+  private boolean closed;
   private boolean alone;
+
+  /** The floor that a matching {@link RestartNote} gives, once it is confirmed. */
+  private @Nullable Floor noted;
+
   private long committed = -1;
   private long begunAtMillis;
   private long complainAtMillis;
@@ -112,6 +119,9 @@ final class Surveyor {
   }
 
   private CompletableFuture<Known> introduced(int from, Introduce caller, boolean mayVote) {
+    if (closed) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "node " + roster.self() + " is stopping");
+    }
     incarnations.learn(caller.incarnations());
     MemberAdmission.Welcome welcome = roster.welcome(from);
     List<String> strangers = strangers();
@@ -148,7 +158,8 @@ final class Surveyor {
     return survey != null;
   }
 
-  void begin(LogStatus own) {
+  void begin(LogStatus own, boolean matchesNote) {
+    noted = matchesNote ? new Floor(own.term(), own.end()) : null;
     Survey begun = new Survey(roster.self(), own);
     survey = begun;
     answeredUnder.clear();
@@ -167,6 +178,11 @@ final class Surveyor {
 
   void cancel() {
     survey = null;
+  }
+
+  /** It hears of no more incarnations, since its {@link RestartNote} would lack them. */
+  void close() {
+    closed = true;
   }
 
   /** The voter is current, and nothing that was given up or expected matters any more. */
@@ -216,6 +232,7 @@ final class Surveyor {
     if (claim == null) {
       return;
     }
+    incarnations.learn(claim.known());
     committed = Math.max(committed, claim.committed());
     if (survey == polled) {
       answeredUnder.put(member, claim.incarnation());
@@ -273,7 +290,10 @@ final class Surveyor {
     } else if (!polled.voters().pair().isEmpty()) {
       polled.ask(roster.others());
     }
-    Optional<Floor> floor = polled.floor(knownCommitted(), !strangers().isEmpty());
+    Optional<Floor> floor =
+        Optional.ofNullable(noted)
+            .filter(_ -> polled.confirmsNote(knownCommitted()))
+            .or(() -> polled.floor(knownCommitted(), !strangers().isEmpty()));
     if (floor.isEmpty() && acceptsDamage && strangers().isEmpty()) {
       floor = polled.floorOfSurvivor();
     }
@@ -335,6 +355,7 @@ final class Surveyor {
     }
     return new Absentees(
         Absentees.sqlAddress(roster.cluster(), roster.self()),
+        roster.secrets(),
         host.nowMillis() - begunAtMillis,
         absent,
         hasEnoughLogs(survey));

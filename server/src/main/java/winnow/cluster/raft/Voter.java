@@ -29,7 +29,7 @@ import winnow.cluster.raft.membership.Tenancy;
  * Runs Ratis for as long as this node is a voter. Every start takes the same road, be it after a
  * crash, a restored disk, a failed write or a promotion: read the files, find the floor, and only
  * then start Ratis, held to it. A process that still has all it promised is its own floor. Any
- * other needs a survey.
+ * other needs a survey, which a {@link RestartNote} shortens.
  */
 final class Voter {
   /** What a voter needs of the rest of the node. Called from Ratis's threads, in log order. */
@@ -63,6 +63,7 @@ final class Voter {
   private final Incarnations incarnations;
   private final int self;
   private final RaftFolder folder;
+  private final RestartNote note;
   private final Sink sink;
   private final Surveyor surveyor;
   private final PairWatch pairWatch;
@@ -81,6 +82,9 @@ final class Voter {
   /** The last entry that this process has promised to keep. Null until it has been current. */
   private @Nullable LogEnd promised;
 
+  /** Whether it surveys under the incarnation of the process whose note its files match. */
+  private boolean inherits;
+
   /** Of the running server. */
   private volatile Trust trust = Trust.INCOMPLETE;
 
@@ -93,7 +97,8 @@ final class Voter {
   private long restUntilMillis;
   private boolean closed;
 
-  Voter(Host host, Executor chores, Roster roster, RaftFolder folder, Sink sink) {
+  Voter(Host host, Executor chores, Roster roster, RaftFolder folder, RestartNote note, Sink sink) {
+    this.note = note;
     this.host = host;
     this.chores = chores;
     this.roster = roster;
@@ -129,7 +134,7 @@ final class Voter {
           if (last != null
               && !last.place().link().equals(here.link())
               && status().voters().isOnly(self)) {
-            predecessor = new Predecessor(host, last, here);
+            predecessor = new Predecessor(host, last, here, roster.secrets());
           }
           return Optional.ofNullable(predecessor);
         });
@@ -237,6 +242,8 @@ final class Voter {
         () -> {
           closed = true;
           stop();
+          surveyor.close();
+          note.close();
           return true;
         });
   }
@@ -244,6 +251,7 @@ final class Voter {
   private CompletableFuture<RaftCall.Reply> answer(int from, RaftCall call) {
     calledAtMillis = host.nowMillis();
     incarnations.learn(self, call.to());
+    incarnations.learn(call.news());
     RatisServer running = server;
     if (running == null || running.trouble() != null) {
       wake();
@@ -260,9 +268,9 @@ final class Voter {
         watch.heard(from);
         noteProgress(running);
       }
+      boolean tells = call.kind() == RaftCall.Kind.VOTE || !call.to().equals(running.incarnation());
       return CompletableFuture.completedFuture(
-          new RaftCall.Reply(
-              reply, call.kind() == RaftCall.Kind.VOTE ? incarnations.all() : Map.of()));
+          new RaftCall.Reply(reply, tells ? incarnations.all() : Map.of()));
     } catch (IOException | RuntimeException refused) {
       throw new WinnowException(SqlState.UNAVAILABLE, "Raft refused: " + refused, null, refused);
     } finally {
@@ -293,6 +301,7 @@ final class Voter {
     return new LogClaim(
         status,
         incarnation,
+        incarnations.all(),
         known,
         running != null && running.leadsIn(status.term()),
         watch != null && watch.isLeaderless(),
@@ -327,6 +336,7 @@ final class Voter {
   private void noteProgress(RatisServer running) {
     if (trust != Trust.CURRENT && running.end().reaches(floor.end())) {
       folder.markComplete();
+      note.begin(running.incarnation(), floor);
       trust = Trust.CURRENT;
       surveyor.finish();
     }
@@ -352,13 +362,26 @@ final class Voter {
         floor = new Floor(own.term(), own.end());
         run(own, false);
       } else {
-        promised = null;
-        incarnations.claim(host);
-        surveyor.begin(own);
+        survey(own);
       }
     } catch (UncheckedIOException failure) {
       rest(failure.toString());
     }
+  }
+
+  private void survey(LogStatus own) {
+    Incarnation author = acceptsDamage ? null : note.authorIfMatching(own);
+    inherits = author != null && incarnations.inherit(author);
+    if (!inherits) {
+      forgetPromises();
+      incarnations.claim(host);
+    }
+    surveyor.begin(own, inherits);
+  }
+
+  private void forgetPromises() {
+    promised = null;
+    note.erase();
   }
 
   private void outranked() {
@@ -376,6 +399,11 @@ final class Voter {
     boolean behind = !own.end().reaches(floor.end());
     if (behind) {
       LOG.info("This voter's log ends at {}, below its floor at {}", own.end(), floor.end());
+      note.erase();
+    }
+    if (inherits) {
+      inherits = false;
+      incarnations.succeed();
     }
     // The others can elect a leader without it, and it may have led a while on its own.
     boolean outgrown =
@@ -408,7 +436,7 @@ final class Voter {
       }
     } catch (IOException failure) {
       rest(failure.toString());
-      promised = null;
+      forgetPromises();
     }
   }
 
@@ -420,7 +448,8 @@ final class Voter {
         files.mend();
       }
       files = null;
-      Ballots ballots = new Ballots(host, folder, incarnations, () -> floor, this::trustsLeader);
+      Ballots ballots =
+          new Ballots(host, folder, note, incarnations, () -> floor, this::trustsLeader);
       ballots.makeDurable(floor.term());
       folder.spendVote(floor.term(), self);
       folder.makeSnapshotFolder();
@@ -493,7 +522,7 @@ final class Voter {
   /** As after a restart, so that the log stands still while the others are asked for theirs. */
   private void surveyAfresh() {
     stop();
-    promised = null;
+    forgetPromises();
     wake();
   }
 
@@ -516,7 +545,7 @@ final class Voter {
 
   private void surveyAgain(LogStatus own) {
     if (server != null && trust != Trust.CURRENT && !surveyor.isBusy()) {
-      surveyor.begin(own);
+      surveyor.begin(own, false);
     }
   }
 
@@ -540,7 +569,7 @@ final class Voter {
               if (!needed && calledAtMillis == askedAt && !closed) {
                 LOG.info("This node no longer votes, and drops its Raft log");
                 stop();
-                promised = null;
+                forgetPromises();
                 folder.discard();
               }
             },
@@ -572,7 +601,7 @@ final class Voter {
       }
       if (running.isDisplaced()) {
         // The other process may have promised more.
-        promised = null;
+        forgetPromises();
       }
       running.close();
       stopped = running;

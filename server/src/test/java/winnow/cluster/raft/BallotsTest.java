@@ -40,6 +40,7 @@ class BallotsTest {
           new Ballots(
               host,
               new RaftFolder(disk, root),
+              new RestartNote(),
               incarnations,
               () -> new Floor(0, LogEnd.EMPTY),
               () -> false);

@@ -112,7 +112,8 @@ class IncarnationsTest {
   void anOutrankedCallerIsRefused() {
     Tenancy.Caller caller = new Tenancy.Caller(first.link(), -1);
     RaftCall call =
-        new RaftCall(caller, Incarnation.NONE, Incarnation.NONE, RaftCall.Kind.VOTE, new byte[0]);
+        new RaftCall(
+            caller, Incarnation.NONE, Incarnation.NONE, Map.of(), RaftCall.Kind.VOTE, new byte[0]);
     tell(leader, second, Map.of(first.id(), OF_COPY));
 
     assertThatThrownBy(() -> first.call(second, call)).hasMessageContaining("already runs");
@@ -149,7 +150,7 @@ class IncarnationsTest {
   void aSurveyNoLongerCountsTheAnswerOfAProcessThatIsOutranked() {
     String absent = Integer.toString(second.id());
     int id = leader.id();
-    List.of(first, second).forEach(TestNode::stop);
+    List.of(first, second).forEach(TestNode::powerOff);
     first.start();
     await("the leader's answer", () -> first.awaited().equals(List.of(absent)));
     cluster.isolate(leader);

@@ -221,7 +221,12 @@ class RaftCallsTest {
     folder.makeSnapshotFolder();
     Ballots ballots =
         new Ballots(
-            host, folder, new Incarnations(1), () -> new Floor(0, LogEnd.EMPTY), () -> true);
+            host,
+            folder,
+            new RestartNote(),
+            new Incarnations(1),
+            () -> new Floor(0, LogEnd.EMPTY),
+            () -> true);
     LogMachine machine = new LogMachine(folder, new Drain(), Runnable::run);
     machine.setBelowFloor(belowFloor);
     server =

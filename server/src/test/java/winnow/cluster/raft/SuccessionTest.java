@@ -3,6 +3,7 @@ package winnow.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SuccessionTest {
@@ -11,6 +12,7 @@ class SuccessionTest {
     return new LogClaim(
         new LogStatus(4, new LogEnd(4, index), voters, LogStatus.Trust.CURRENT),
         Incarnation.NONE,
+        Map.of(),
         0,
         false,
         leaderless,
@@ -18,7 +20,7 @@ class SuccessionTest {
   }
 
   private static LogClaim hopelessAt(long index) {
-    return new LogClaim(at(index, true).status(), Incarnation.NONE, 0, false, true, true);
+    return new LogClaim(at(index, true).status(), Incarnation.NONE, Map.of(), 0, false, true, true);
   }
 
   private static boolean stands(int self, LogClaim own, int other, LogClaim answer) {

@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.cluster.raft.LogStatus.Trust;
+import winnow.cluster.raft.ModelCluster.Flaw;
+import winnow.cluster.raft.ModelCluster.Scenario;
 
 /**
  * Tries every order of stops, restores of up to F disks, surveys with any answers, and the commit
@@ -19,6 +26,9 @@ import winnow.cluster.raft.LogStatus.Trust;
  *
  * <p>It also tries a short cut that the survey does not take: as it stops, voter 1 leaves the end
  * of its log in voter 2's memory, and counts as current if its next survey finds that note.
+ *
+ * <p>The short cut that it does take, a {@link RestartNote}, is tried on a {@link ModelCluster},
+ * with terms, late messages, copies and changes of voters.
  */
 class SurveyHistoriesTest {
   private enum Notes {
@@ -74,6 +84,91 @@ class SurveyHistoriesTest {
   @Test
   void amongFiveItWouldLoseOneWithASingleRestoredDisk() {
     assertThat(shortestLoss(5, Notes.HANDED_OVER).orElseThrow()).containsOnlyOnce("is restored");
+  }
+
+  @Nested
+  class WithRestartNotes {
+    private static final String LOSS = "the leader lacks a committed entry";
+    private static final List<Voters> THREE = List.of(Voters.of(List.of(1, 2, 3)));
+    private static final List<Voters> FIVE = List.of(Voters.of(List.of(1, 2, 3, 4, 5)));
+    private static final List<Voters> FOUR_REPLACES_TWO =
+        List.of(
+            THREE.getFirst(),
+            new Voters(List.of(1, 2, 3, 4), List.of(1, 2, 3)),
+            Voters.of(List.of(1, 2, 3, 4)),
+            new Voters(List.of(1, 3, 4), List.of(1, 2, 3, 4)),
+            Voters.of(List.of(1, 3, 4)));
+    private static final String ONE_MOVES =
+        "1 dies; 1' starts with the folder of 1; 1' hears 2; 1' hears 3; 1' finds its floor;";
+
+    static Stream<Scenario> small() {
+      return Stream.of(
+          new Scenario(THREE, 3, 3, 1, 1, 2, 1, Flaw.NONE),
+          new Scenario(THREE, 1, 1, 1, 2, 2, 1, Flaw.NONE),
+          new Scenario(FIVE, 1, 0, 4, 1, 2, 1, Flaw.NONE),
+          new Scenario(FOUR_REPLACES_TWO, 1, 0, 4, 1, 2, 0, Flaw.NONE));
+    }
+
+    static Stream<Scenario> large() {
+      return Stream.of(THREE, FIVE, FOUR_REPLACES_TWO).map(WithRestartNotes::anythingAmong);
+    }
+
+    private static Scenario anythingAmong(List<Voters> voters) {
+      return new Scenario(voters, 5, 3, 1, 8, 4, 6, Flaw.NONE);
+    }
+
+    @ParameterizedTest
+    @MethodSource("small")
+    void noShortHistoryLosesAnEntry(Scenario scenario) {
+      assertThat(ModelSearch.all(scenario)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("large")
+    void noRandomHistoryLosesAnEntry(Scenario scenario) {
+      assertThat(ModelSearch.random(scenario, 5000, 100)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TERM_NOT_NOTED", "END_NOT_NOTED"})
+    void aShorterNoteWouldLoseOne(Flaw flaw) {
+      Scenario scenario = small().findFirst().orElseThrow().with(flaw);
+
+      assertThat(ModelSearch.all(scenario).orElseThrow())
+          .contains("trusts its note")
+          .endsWith(LOSS);
+    }
+
+    @Test
+    void aNoteThatNobodyVouchesForWouldLoseOne() {
+      assertLosesOnlyWith(
+          Flaw.NOBODY_VOUCHES,
+          THREE,
+          """
+          3 adds an entry; 3 appends to 1'; 1' dies; 1 starts; 1 trusts its note;
+          3 dies; 3 loses its last entry; 3 starts; 3 hears 1; 3 hears 2; 3 finds its floor;
+          2 stands; 2 gets the vote of 3; 2 wins
+          """);
+    }
+
+    @Test
+    void aNewVoterThatIsNotToldTheIncarnationsWouldVouchForAnOutdatedNote() {
+      assertLosesOnlyWith(
+          Flaw.LEADER_TELLS_NO_INCARNATIONS,
+          FOUR_REPLACES_TWO,
+          "3 changes the voters; 3 appends to 1'; 3 appends to 4;".repeat(4)
+              + """
+              3 adds an entry; 3 appends to 1'; 1' dies; 1 starts; 1 hears 4; 1 trusts its note;
+              4 stands; 4 gets the vote of 1; 4 wins
+              """);
+    }
+
+    private static void assertLosesOnlyWith(Flaw flaw, List<Voters> voters, String afterMove) {
+      Scenario sound = anythingAmong(voters);
+      String history = ONE_MOVES + afterMove;
+      assertThat(ModelSearch.replay(sound.with(flaw), history)).contains(LOSS);
+      assertThat(ModelSearch.replay(sound, history)).contains("impossible: 1 trusts its note");
+    }
   }
 
   private Optional<String> shortestLoss(int voters, Notes kind) {

@@ -40,6 +40,7 @@ public final class TestNode {
   final Path folder;
   final DiskCalls diskCalls = new DiskCalls();
   private final TestCluster cluster;
+  private int boots;
   private String zone;
   private String link = TestPorts.freeAddress();
   private String advertised;
@@ -152,7 +153,13 @@ public final class TestNode {
                 () -> {
                   try {
                     RaftLedger running =
-                        RaftLedger.start(host, folder, record, place, seeds, founding);
+                        RaftLedger.start(
+                            host,
+                            new NodePaths(folder, null, memory()),
+                            record,
+                            place,
+                            seeds,
+                            founding);
                     if (cluster.keepsVoterRecords && !cluster.recordsNothingApplied) {
                       record.follow(host, running);
                     }
@@ -165,6 +172,17 @@ public final class TestNode {
 
   void start() {
     start(List.of(), null);
+  }
+
+  /** Stands for its machine's memory. */
+  Path memory() {
+    return folder.resolveSibling(folder.getFileName() + ".memory-" + boots);
+  }
+
+  /** Stops it as a power cut does, which takes its restart note. */
+  void powerOff() {
+    stop();
+    boots++;
   }
 
   VoterRecord record() {
@@ -320,7 +338,7 @@ public final class TestNode {
   }
 
   /** A running node may rename a file in the meantime. */
-  private static void copy(Path from, Path to) {
+  static void copy(Path from, Path to) {
     try {
       Files.copy(from, to);
       for (String name : Objects.requireNonNullElse(from.toFile().list(), new String[0])) {

@@ -25,10 +25,12 @@ public final class Predecessor {
   private final Host host;
   private final Member member;
   private final Member.Place here;
+  private final String secrets;
   private final long begunAtMillis;
   private volatile boolean gone;
 
-  public Predecessor(Host host, Member member, Member.Place here) {
+  public Predecessor(Host host, Member member, Member.Place here, String secrets) {
+    this.secrets = secrets;
     this.host = host;
     this.member = member;
     this.here = here;
@@ -73,6 +75,7 @@ public final class Predecessor {
     String description = "the process that ran this folder at " + member.place().sql();
     return new Absentees(
         here.sql(),
+        secrets,
         host.nowMillis() - begunAtMillis,
         List.of(new Absentee(member.place().link(), description, Absentees.Role.PREDECESSOR)),
         true);

@@ -1,5 +1,6 @@
 package winnow.cluster.raft.membership;
 
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -22,6 +23,7 @@ import winnow.cluster.raft.Incarnations;
 public final class Roster implements Network.Directory {
   private final int self;
   private final String ownLink;
+  private final String secrets;
   private final CompletableFuture<Void> evicted = new CompletableFuture<>();
 
   /** Addresses that members gave themselves, and that the ledger does not show yet. */
@@ -37,7 +39,8 @@ public final class Roster implements Network.Directory {
   private long index;
   private long committed = -1;
 
-  public Roster(NodeIdentity papers, String link) {
+  public Roster(NodeIdentity papers, String link, @Nullable Path secrets) {
+    this.secrets = secrets == null ? "" : secrets.toAbsolutePath().toString();
     self = papers.member();
     ownLink = link;
     incarnations = new Incarnations(self);
@@ -49,6 +52,11 @@ public final class Roster implements Network.Directory {
 
   public int self() {
     return self;
+  }
+
+  /** The folder with which an operator can call this node, or empty if none is needed. */
+  public String secrets() {
+    return secrets;
   }
 
   public Cluster cluster() {

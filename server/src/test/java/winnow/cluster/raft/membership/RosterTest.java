@@ -38,7 +38,7 @@ class RosterTest {
 
   private Roster roster(int member) {
     var papers = new NodeIdentity(member, member, 5, cluster, Lineage.Tip.NONE);
-    return new Roster(papers, "link-" + (member - 1));
+    return new Roster(papers, "link-" + (member - 1), null);
   }
 
   private static void move(Roster roster, String link) {

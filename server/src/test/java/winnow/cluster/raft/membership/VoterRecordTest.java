@@ -69,7 +69,7 @@ class VoterRecordTest {
   }
 
   private static void write(VoterRecord record, int member, long index) {
-    record.noteChangeFrom(0, new Roster(papers(member, index), "any"));
+    record.noteChangeFrom(0, new Roster(papers(member, index), "any", null));
   }
 
   private static NodeIdentity papers(int member, long index) {

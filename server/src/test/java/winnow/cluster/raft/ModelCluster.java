@@ -1,0 +1,457 @@
+package winnow.cluster.raft;
+
+import static winnow.cluster.raft.ModelMachine.with;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import winnow.cluster.raft.ModelMachine.Answer;
+import winnow.cluster.raft.ModelMachine.Entry;
+import winnow.cluster.raft.ModelMachine.Note;
+import winnow.cluster.raft.ModelMachine.Role;
+
+/**
+ * One moment of a small Raft cluster whose restarts are decided by the real {@link Survey}.
+ *
+ * <p>Messages are late in four ways. A survey hears one voter at a time, and may end long after. A
+ * candidate may win long after its last vote. A leader goes on counting the acknowledgements of
+ * processes that have died. And a dead leader's last append may arrive at any time.
+ */
+final class ModelCluster implements Cloneable {
+  /** A part of the rule to leave out. */
+  enum Flaw {
+    NONE,
+    NOBODY_VOUCHES,
+    TERM_NOT_NOTED,
+    END_NOT_NOTED,
+    LEADER_TELLS_NO_INCARNATIONS
+  }
+
+  /**
+   * What may happen.
+   *
+   * @param voters the configurations that leaders may go through, in order
+   * @param mortals the members up to this one may die
+   * @param movers the members up to this one have a second machine
+   * @param firstCandidate the members from this one on may stand
+   * @param terms the last term
+   * @param entries the longest log to which a leader adds a client's entry
+   */
+  record Scenario(
+      List<Voters> voters,
+      int mortals,
+      int movers,
+      int firstCandidate,
+      int starts,
+      int terms,
+      int entries,
+      Flaw flaw) {
+    Scenario with(Flaw other) {
+      return new Scenario(voters, mortals, movers, firstCandidate, starts, terms, entries, other);
+    }
+  }
+
+  enum Deed {
+    DIES,
+    REBOOTS,
+    LOSES_ITS_LAST_ENTRY,
+    LOSES_ITS_TERM,
+    LOSES_ITS_INCARNATIONS,
+    STARTS,
+    FINDS_ITS_FLOOR,
+    TRUSTS_ITS_NOTE,
+    STANDS,
+    WINS,
+    ADDS_AN_ENTRY,
+    CHANGES_THE_VOTERS,
+    STARTS_WITH_THE_FOLDER_OF,
+    HEARS,
+    GETS_THE_VOTE_OF,
+    APPENDS_TO,
+    GETS_A_LATE_APPEND
+  }
+
+  /** The machines are given by position. */
+  record Step(int doer, Deed deed, int other) {}
+
+  /** An incarnation is a multiple of this, plus the number of times that it was taken over. */
+  private static final int CLAIM = 100;
+
+  private final Scenario scenario;
+  private final int members;
+  private List<ModelMachine> machines = new ArrayList<>();
+  private ModelMachine deadLeader;
+  private List<Entry> committed;
+  private int starts;
+
+  // Sets of bits.
+  private int restoredMembers;
+  private int ledTerms = 1 << 1;
+
+  private String breach;
+
+  /** The last voter leads. Members that vote only later have surveyed, and wait for entries. */
+  ModelCluster(Scenario scenario) {
+    this.scenario = scenario;
+    members = scenario.voters().stream().mapToInt(v -> v.current().getLast()).max().orElseThrow();
+    committed = List.of(new Entry(1, 0));
+    for (int id = 1; id <= members; id++) {
+      ModelMachine machine = new ModelMachine(id, "" + id);
+      machine.follow(1);
+      machine.log = committed;
+      machines.add(machine);
+      settle(machine);
+    }
+    ModelMachine leader = machines.get(scenario.voters().getFirst().current().size() - 1);
+    leader.role = Role.LEADER;
+    leader.committed = 1;
+    for (int id = 1; id <= scenario.movers(); id++) {
+      ModelMachine spare = new ModelMachine(id, id + "'");
+      spare.leftBehind = true;
+      machines.add(spare);
+    }
+  }
+
+  static boolean sameClaim(int incarnation, int other) {
+    return incarnation / CLAIM == other / CLAIM;
+  }
+
+  Optional<String> breach() {
+    return Optional.ofNullable(breach);
+  }
+
+  List<Step> steps() {
+    List<Step> steps = new ArrayList<>();
+    for (int i = 0; i < machines.size(); i++) {
+      for (Deed deed : Deed.values()) {
+        if (may(machines.get(i), deed)) {
+          steps.add(new Step(i, deed, i));
+        }
+        for (int j = 0; j < machines.size(); j++) {
+          if (j != i && may(machines.get(i), deed, machines.get(j))) {
+            steps.add(new Step(i, deed, j));
+          }
+        }
+      }
+    }
+    return steps;
+  }
+
+  String describe(Step step) {
+    String deed = step.deed().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    String other = step.other() == step.doer() ? "" : " " + machines.get(step.other()).name;
+    return machines.get(step.doer()).name + " " + deed + other;
+  }
+
+  private boolean may(ModelMachine it, Deed deed) {
+    boolean down = it.role == Role.DOWN && !it.log.isEmpty() && starts < scenario.starts();
+    boolean restorable = down && mayBeRestored(it);
+    return switch (deed) {
+      case DIES ->
+          it.role != Role.DOWN
+              && it.member <= scenario.mortals()
+              && starts + stopped() < scenario.starts();
+      case REBOOTS -> down && it.note != null;
+      case LOSES_ITS_LAST_ENTRY -> restorable && it.log.size() > 1;
+      case LOSES_ITS_TERM -> restorable && it.term > it.end().term();
+      case LOSES_ITS_INCARNATIONS -> restorable && !it.known.isEmpty();
+      case STARTS -> it.leftBehind ? restorable : down;
+      case FINDS_ITS_FLOOR -> it.role == Role.SURVEYING && survey(it).floor(-1, false).isPresent();
+      case TRUSTS_ITS_NOTE -> it.role == Role.SURVEYING && it.noted && isVouchedFor(it);
+      case STANDS ->
+          it.isCurrent()
+              && it.role != Role.LEADER
+              && it.member >= scenario.firstCandidate()
+              && it.term < scenario.terms()
+              && votersOf(it).current().contains(it.member);
+      case WINS -> it.role == Role.CANDIDATE && votersOf(it).hasMajority(it.backers::containsKey);
+      case ADDS_AN_ENTRY -> it.role == Role.LEADER && it.log.size() <= scenario.entries();
+      case CHANGES_THE_VOTERS ->
+          it.role == Role.LEADER
+              && it.committed == it.log.size()
+              && it.log.getLast().voters() + 1 < scenario.voters().size();
+      case GETS_A_LATE_APPEND -> deadLeader != null && heeds(it, deadLeader);
+      default -> false;
+    };
+  }
+
+  private boolean may(ModelMachine it, Deed deed, ModelMachine other) {
+    return switch (deed) {
+      case STARTS_WITH_THE_FOLDER_OF ->
+          it.member == other.member
+              && it.role == Role.DOWN
+              && !other.leftBehind
+              && starts < scenario.starts()
+              && (other.role == Role.DOWN || mayBeRestored(it));
+      case HEARS ->
+          it.role == Role.SURVEYING && other.role != Role.DOWN && it.member != other.member;
+      case GETS_THE_VOTE_OF ->
+          it.role == Role.CANDIDATE
+              && heeds(other, it)
+              && votersOf(it).all().contains(other.member)
+              && other.term < it.term
+              && it.end().reaches(other.end())
+              && it.end().reaches(other.floor);
+      case APPENDS_TO ->
+          it.role == Role.LEADER && heeds(other, it) && votersOf(it).all().contains(other.member);
+      default -> false;
+    };
+  }
+
+  /** A process that dies for good shows nothing that an idle one does not. */
+  private long stopped() {
+    return machines.stream().filter(it -> it.role == Role.DOWN && !it.leftBehind).count();
+  }
+
+  private static boolean heeds(ModelMachine it, ModelMachine caller) {
+    return it.runsRaft()
+        && it.member != caller.member
+        && it.knownOf(caller.member) <= caller.own
+        && it.term <= caller.term;
+  }
+
+  /** A member whose folder goes back, or runs twice, is one of the F. */
+  private boolean mayBeRestored(ModelMachine it) {
+    int voters = scenario.voters().getFirst().current().size();
+    return 2 * Integer.bitCount(restoredMembers | 1 << it.member) < voters;
+  }
+
+  private Voters votersOf(ModelMachine it) {
+    return it.voters(scenario.voters());
+  }
+
+  private Survey survey(ModelMachine it) {
+    Survey survey = new Survey(it.member, it.status(scenario.voters()));
+    it.answers.forEach(
+        (id, answer) -> {
+          if (answer.leads()) {
+            survey.addLeader(id, answer.status());
+          } else {
+            survey.add(id, answer.status());
+          }
+        });
+    return survey;
+  }
+
+  private boolean isVouchedFor(ModelMachine it) {
+    return scenario.flaw() == Flaw.NOBODY_VOUCHES || survey(it).confirmsNote(-1);
+  }
+
+  ModelCluster after(Step step) {
+    try {
+      ModelCluster next = (ModelCluster) super.clone();
+      next.machines = machines.stream().map(ModelMachine::clone).toList();
+      next.take(next.machines.get(step.doer()), step.deed(), next.machines.get(step.other()));
+      next.machines.forEach(next::settle);
+      next.machines.forEach(next::forgive);
+      return next;
+    } catch (CloneNotSupportedException impossible) {
+      throw new AssertionError(impossible);
+    }
+  }
+
+  private void take(ModelMachine it, Deed deed, ModelMachine other) {
+    switch (deed) {
+      case DIES -> die(it);
+      case REBOOTS -> it.note = null;
+      case LOSES_ITS_LAST_ENTRY -> restored(it).log = it.log.subList(0, it.log.size() - 1);
+      case LOSES_ITS_TERM -> restored(it).term--;
+      case LOSES_ITS_INCARNATIONS -> restored(it).known = Map.of();
+      case STARTS -> start(it.leftBehind ? restored(it) : it);
+      case STARTS_WITH_THE_FOLDER_OF -> move(other.role == Role.DOWN ? other : restored(other), it);
+      case HEARS -> hear(it, other);
+      case FINDS_ITS_FLOOR -> run(it, survey(it).floor(-1, false).orElseThrow());
+      case TRUSTS_ITS_NOTE -> run(it, new Floor(it.term, it.end()));
+      case STANDS -> {
+        it.follow(it.term + 1);
+        it.role = Role.CANDIDATE;
+        it.backers = Map.of(it.member, 0);
+      }
+      case GETS_THE_VOTE_OF -> {
+        if (call(it, other)) {
+          it.backers = with(it.backers, other.member, 0);
+          it.learn(other.known);
+        }
+      }
+      case WINS -> win(it);
+      case ADDS_AN_ENTRY -> add(it, 0);
+      case CHANGES_THE_VOTERS -> add(it, 1);
+      case APPENDS_TO -> {
+        if (append(it, other)) {
+          acknowledge(it, other);
+        }
+      }
+      case GETS_A_LATE_APPEND -> append(deadLeader, it);
+    }
+  }
+
+  private ModelMachine restored(ModelMachine it) {
+    restoredMembers |= 1 << it.member;
+    return it;
+  }
+
+  /** A member is no longer one of the F once it calls itself current, and runs only once. */
+  private void forgive(ModelMachine it) {
+    if ((restoredMembers & 1 << it.member) != 0
+        && it.isCurrent()
+        && !it.leftBehind
+        && machinesOf(it.member).allMatch(one -> one == it || one.role == Role.DOWN)) {
+      restoredMembers &= ~(1 << it.member);
+    }
+  }
+
+  private Stream<ModelMachine> machinesOf(int member) {
+    return machines.stream().filter(one -> one.member == member);
+  }
+
+  /** A candidate that lacks votes will find out that this one's has lapsed. */
+  private void die(ModelMachine it) {
+    if (it.role == Role.LEADER && it.log.size() > 1) {
+      deadLeader = it.clone();
+    }
+    for (ModelMachine other : machines) {
+      if (it.runsRaft() && other.role == Role.CANDIDATE && !may(other, Deed.WINS)) {
+        other.backers = ModelMachine.changed(other.backers, votes -> votes.remove(it.member));
+      }
+    }
+    it.die();
+  }
+
+  private void move(ModelMachine from, ModelMachine to) {
+    to.term = from.term;
+    to.log = from.log;
+    to.known = from.known;
+    start(to);
+  }
+
+  private void start(ModelMachine it) {
+    starts++;
+    machinesOf(it.member).forEach(one -> one.leftBehind = one != it);
+    Note note = it.note;
+    if (note != null) {
+      it.learn(note.known());
+    }
+    it.role = Role.SURVEYING;
+    it.noted =
+        note != null
+            && it.knownOf(it.member) <= note.own()
+            && it.term >= note.term()
+            && it.end().reaches(note.end());
+    it.note = it.noted ? note : null;
+    it.own = it.noted ? note.own() : CLAIM * starts;
+    it.learn(it.member, it.own);
+  }
+
+  private void hear(ModelMachine it, ModelMachine other) {
+    other.learn(it.known);
+    it.learn(other.known);
+    // One that has just been outranked answers from its disk.
+    settle(other);
+    LogStatus status = other.status(scenario.voters());
+    Answer answer = new Answer(status, other.committed > 0, other.knownOf(other.member));
+    it.answers = with(it.answers, other.member, answer);
+  }
+
+  private static void run(ModelMachine it, Floor floor) {
+    it.follow((int) floor.term());
+    it.floor = floor.end();
+    it.answers = Map.of();
+    it.own += it.noted ? 1 : 0;
+    it.noted = false;
+    it.learn(it.member, it.own);
+    it.note = null;
+  }
+
+  /** False if it has shown the one that is called to be outranked. */
+  private boolean call(ModelMachine from, ModelMachine to) {
+    to.learn(to.member, from.knownOf(to.member));
+    to.learn(from.member, from.own);
+    if (from.role == Role.LEADER && scenario.flaw() != Flaw.LEADER_TELLS_NO_INCARNATIONS) {
+      to.learn(from.known);
+    }
+    if (to.knownOf(to.member) > to.own) {
+      return false;
+    }
+    to.follow(from.term);
+    return true;
+  }
+
+  private void win(ModelMachine it) {
+    if ((ledTerms & 1 << it.term) != 0) {
+      breach = "a term has two leaders";
+    } else if (it.term > committed.getLast().term() && !startsWith(it.log, committed)) {
+      breach = "the leader lacks a committed entry";
+    }
+    ledTerms |= 1 << it.term;
+    it.role = Role.LEADER;
+    it.backers = Map.of();
+    add(it, 0);
+  }
+
+  private static void add(ModelMachine leader, int change) {
+    Entry entry = new Entry(leader.term, leader.log.getLast().voters() + change);
+    leader.log = Stream.concat(leader.log.stream(), Stream.of(entry)).toList();
+  }
+
+  private boolean append(ModelMachine leader, ModelMachine follower) {
+    boolean taken = call(leader, follower);
+    if (taken && !startsWith(follower.log, leader.log)) {
+      follower.log = leader.log;
+    }
+    return taken;
+  }
+
+  private void acknowledge(ModelMachine leader, ModelMachine follower) {
+    leader.learn(follower.member, follower.own);
+    int size = leader.log.size();
+    leader.backers = with(leader.backers, follower.member, size);
+    if (votersOf(leader)
+        .hasMajority(id -> id == leader.member || leader.backers.getOrDefault(id, 0) == size)) {
+      leader.committed = size;
+      if (startsWith(leader.log, committed)) {
+        committed = leader.log;
+      } else if (!startsWith(committed, leader.log)) {
+        breach = "two entries are committed at one index";
+      }
+    }
+    if (leader.committed == size) {
+      leader.backers = Map.of();
+    }
+  }
+
+  private static boolean startsWith(List<Entry> log, List<Entry> start) {
+    return log.size() >= start.size() && log.subList(0, start.size()).equals(start);
+  }
+
+  /** Ends a process that knows itself outranked, and brings the note up to date. */
+  private void settle(ModelMachine it) {
+    Flaw flaw = scenario.flaw();
+    if (it.role != Role.DOWN && it.knownOf(it.member) > it.own) {
+      die(it);
+      it.note = null;
+    } else if (it.isCurrent()) {
+      it.floor = LogEnd.EMPTY;
+      int term = flaw == Flaw.TERM_NOT_NOTED ? 0 : it.term;
+      it.note =
+          new Note(it.own, it.known, term, flaw == Flaw.END_NOT_NOTED ? LogEnd.EMPTY : it.end());
+    } else if (it.noted) {
+      it.note = new Note(it.own, it.known, it.note.term(), it.note.end());
+    }
+  }
+
+  /** Equal for moments with equal futures. */
+  long fingerprint() {
+    Hasher out = Hashing.farmHashFingerprint64().newHasher(1024);
+    out.putInt(starts).putInt(restoredMembers).putInt(ledTerms).putInt(committed.hashCode());
+    machines.forEach(machine -> machine.describeTo(out, members));
+    if (deadLeader != null) {
+      deadLeader.describeTo(out.putInt(deadLeader.member), members);
+    }
+    return out.hash().asLong();
+  }
+}

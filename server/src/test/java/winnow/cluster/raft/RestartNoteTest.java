@@ -1,0 +1,181 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.version;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One of three real voters restarts while another is away. */
+class RestartNoteTest {
+  private TestCluster cluster;
+  private TestNode leader;
+  private TestNode follower;
+  private TestNode third;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new TestCluster(folder, 3);
+    cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+    leader = cluster.leader();
+    follower = cluster.others(leader).getFirst();
+    third = cluster.others(leader).getLast();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void theTwoRestartInTurnAndServe() {
+    third.stop();
+    for (TestNode node : List.of(follower, leader, leader, follower)) {
+      long version = write(node, 3);
+      node.stop();
+      node.start();
+
+      assertThat(version(node)).isEqualTo(version);
+    }
+  }
+
+  /** The one that vouches never stopped, but was cut off, and lacks the entries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoredFolderWaits(boolean led) {
+    TestNode restored = led ? leader : follower;
+    TestNode keeper = led ? follower : leader;
+    third.setCutOff(true);
+    Path old = restored.backUp();
+    long version = write(leader, 3);
+    List.of(restored, keeper).forEach(TestNode::stop);
+    restored.restore(old);
+    third.setCutOff(false);
+
+    assertWaitsFor(keeper, restored, version);
+  }
+
+  @Test
+  void aRebootedVoterWaits() {
+    third.stop();
+    long version = write(leader, 1);
+    follower.powerOff();
+
+    assertWaitsFor(third, follower, version);
+  }
+
+  @Test
+  void twoThatRestartTogetherWait() {
+    third.stop();
+    long version = write(leader, 1);
+    List.of(leader, follower).forEach(TestNode::stop);
+    leader.start();
+
+    assertWaitsFor(third, follower, version);
+  }
+
+  /** Folder and note match, as they do if the member has run on another machine since. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSnapshotOfTheMachineWithItsMemoryWaits(boolean rebootedSince) {
+    follower.stop();
+    Path folder = follower.backUp();
+    Path memory = folder.resolveSibling("memory");
+    TestNode.copy(follower.memory(), memory);
+    if (rebootedSince) {
+      follower.powerOff();
+    }
+    follower.start();
+    await("its vote", () -> follower.serves() && follower.isCurrent());
+    Incarnation later = follower.ledger().server().incarnation();
+    await("the news", () -> later.equals(knownTo(third).get(follower.id())));
+    third.setCutOff(true);
+    long version = write(follower, 3);
+    List.of(leader, follower).forEach(TestNode::powerOff);
+    follower.restore(folder);
+    TestNode.copy(memory, follower.memory());
+    third.setCutOff(false);
+
+    assertWaitsFor(leader, follower, version);
+  }
+
+  @Test
+  void aDamagedNoteIsNone() throws IOException {
+    third.stop();
+    long version = write(leader, 1);
+    follower.stop();
+    byte[] bytes = Files.readAllBytes(noteOf(follower));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(noteOf(follower), bytes);
+
+    assertWaitsFor(third, follower, version);
+  }
+
+  @Test
+  void aNoteThatOtherUsersCouldHaveWrittenIsNone() throws IOException {
+    third.stop();
+    long version = write(leader, 1);
+    follower.stop();
+    Files.setPosixFilePermissions(
+        noteOf(follower).getParent(), PosixFilePermissions.fromString("rwxrwxrwx"));
+
+    assertWaitsFor(third, follower, version);
+  }
+
+  /** Or a voter that is being added could vouch for a note that is out of date. */
+  @Test
+  void theLeaderPassesIncarnationsOn() {
+    Incarnation news = new Incarnation(1, 1);
+    follower.call(leader, new Surveyor.Introduce(follower.link(), Map.of(9, news)));
+
+    await("the news", () -> news.equals(knownTo(third).get(9)));
+    assertThat(leader.leads()).isTrue();
+  }
+
+  @Test
+  void theNoteOfAFolderThatIsGoneIsDeleted(@TempDir Path memory) throws IOException {
+    NoteFile.open(new NodePaths(memory.resolve("gone"), null, memory), 1).close();
+    NoteFile.open(new NodePaths(leader.folder, null, memory), 2).close();
+    NoteFile.open(new NodePaths(third.folder, null, memory), 3).close();
+
+    assertThat(notesIn(memory))
+        .extracting(note -> note.getFileName().toString().charAt(0))
+        .containsExactlyInAnyOrder('2', '3');
+  }
+
+  private Map<Integer, Incarnation> knownTo(TestNode node) {
+    return leader.call(node, new LogClaim.Ask()).known();
+  }
+
+  private static Path noteOf(TestNode node) throws IOException {
+    return notesIn(node.memory()).getFirst();
+  }
+
+  private static List<Path> notesIn(Path memory) throws IOException {
+    try (Stream<Path> files = Files.walk(memory)) {
+      return files.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  private static void assertWaitsFor(TestNode absent, TestNode restarted, long version) {
+    restarted.start();
+    await("a verdict", () -> restarted.serves() || restarted.giveUp().isNotable());
+    assertThat(restarted.awaited()).containsExactly(Integer.toString(absent.id()));
+
+    absent.start();
+    assertThat(version(restarted)).isEqualTo(version);
+  }
+}
