@@ -56,7 +56,7 @@ public final class EmbeddedNode implements AutoCloseable {
         new Machine(
             new LocalDisk(folder), network, settings, meters, brokenInvariants::add, HEAP_BYTES);
     ledger = LedgerStart.of(config, machine, network);
-    doors = Node.serve(config, machine, ledger, null).doors();
+    doors = Node.serve(config, machine, ledger, null, () -> {}).doors();
   }
 
   /** Founds a cluster of one. Settings are {@code name=value}. */

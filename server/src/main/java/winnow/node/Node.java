@@ -19,6 +19,7 @@ import winnow.base.host.Host;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.net.Addresses;
+import winnow.base.net.CertificateWatch;
 import winnow.base.net.Credentials;
 import winnow.base.net.NettyNetwork;
 import winnow.base.net.Secrets;
@@ -75,20 +76,23 @@ public final class Node {
       }
       LevelFile.follow(disk, Node::leave);
       Secrets secrets = config.secrets();
-      Credentials credentials =
-          secrets == null
-              ? null
-              : secrets.issue(List.of(config.advertisedHost(), "localhost", "127.0.0.1"));
+      List<String> names = List.of(config.advertisedHost(), "localhost", "127.0.0.1");
+      CertificateWatch certificates = secrets == null ? null : new CertificateWatch(secrets, names);
+      Credentials credentials = certificates == null ? null : certificates.credentials();
       PrometheusMeterRegistry meters = MeterHelp.registry();
       NettyNetwork network =
           new NettyNetwork(config.listenAt(NodeConfig.LINK_PORT_OFFSET), credentials, meters);
       Host host = new Machine(disk, network, config.settings(), meters, Node::halt);
-      RaftLedger ledger = LedgerStart.of(config, host, network);
+      if (certificates != null) {
+        certificates.start(host);
+      }
+      StartReport report = new StartReport(config, host, certificates);
+      RaftLedger ledger = report.during(() -> LedgerStart.of(config, host, network));
       Rehearsal.whenDue(host, ledger, config.folder());
       if (secrets != null) {
         Roles.ensureAdmin(ledger, secrets.firstPassword());
       }
-      OrderlyStop stop = serve(config, host, ledger, credentials).stop();
+      OrderlyStop stop = serve(config, host, ledger, credentials, report::close).stop();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> onExit(ledger, stop, network), "stop"));
       LOG.info("Node {} serves SQL at {}", ledger.self(), config.place().sql());
       LOG.warn("Stopping: {}", WinnowException.await(ledger.stopped()));
@@ -107,7 +111,11 @@ public final class Node {
 
   /** Starts all that stands on the ledger. */
   static Serving serve(
-      NodeConfig config, Host machine, Ledger ledger, @Nullable Credentials credentials) {
+      NodeConfig config,
+      Host machine,
+      Ledger ledger,
+      @Nullable Credentials credentials,
+      Runnable beforeDoors) {
     DataPath data = DataPath.start(machine, ledger);
     Host host = data.host();
     Announcer.start(host, ledger);
@@ -142,6 +150,7 @@ public final class Node {
     sessions.backends().serve();
     subscribers.start(sessions);
     LifetimeRules.start(sessions);
+    beforeDoors.run();
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
     List<Door> doors =
         List.of(

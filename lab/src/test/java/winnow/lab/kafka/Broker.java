@@ -53,7 +53,7 @@ final class Broker implements AutoCloseable {
     Secrets secrets = new Secrets(Files.createDirectories(folder).resolve("secrets"));
     secrets.create();
     credentials = secrets.issue(List.of("127.0.0.1"));
-    authority = pem("CERTIFICATE", credentials.authority().getEncoded());
+    authority = pem("CERTIFICATE", credentials.inUse().authority().getEncoded());
     int port = ProcessCluster.freePort(3);
     plain = "127.0.0.1:" + port;
     secured = "127.0.0.1:" + (port + 1);
@@ -83,10 +83,10 @@ final class Broker implements AutoCloseable {
             + PASSWORD
             + "\";");
     settings.put("ssl.keystore.type", "PEM");
-    settings.put("ssl.keystore.key", pem("PRIVATE KEY", credentials.key().getEncoded()));
+    settings.put("ssl.keystore.key", pem("PRIVATE KEY", credentials.inUse().key().getEncoded()));
     settings.put(
         "ssl.keystore.certificate.chain",
-        pem("CERTIFICATE", credentials.certificate().getEncoded()));
+        pem("CERTIFICATE", credentials.inUse().certificate().getEncoded()));
     format(folder, settings);
     server = start(settings);
     Map<String, Object> client = Map.of("bootstrap.servers", plain);

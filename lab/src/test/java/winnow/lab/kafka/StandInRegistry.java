@@ -34,9 +34,9 @@ final class StandInRegistry implements AutoCloseable {
     store.load(null, null);
     store.setKeyEntry(
         "own",
-        credentials.key(),
+        credentials.inUse().key(),
         PASSWORD.toCharArray(),
-        new Certificate[] {credentials.certificate()});
+        new Certificate[] {credentials.inUse().certificate()});
     KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
     keys.init(store, PASSWORD.toCharArray());
     SSLContext tls = SSLContext.getInstance("TLS");

@@ -4,43 +4,66 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
-import java.security.PrivateKey;
-import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
 
 /**
- * What a node shows to its peers and clients. Whoever holds a certificate signed by the cluster's
- * authority is a node. Netty runs TLS on BoringSSL, which is fast before any Java code is compiled.
- *
- * @param certificate names the node's advertised host
+ * A node's TLS. Each connection keeps the {@link CertificateSet} that was in use when it opened.
+ * Netty runs TLS on BoringSSL, which is fast before any Java code is compiled.
  */
-public record Credentials(X509Certificate authority, PrivateKey key, X509Certificate certificate) {
+public final class Credentials {
+  private record Contexts(
+      CertificateSet set,
+      SslContext acceptingClients,
+      SslContext acceptingNodes,
+      SslContext dialingNodes) {}
+
+  private volatile Contexts contexts;
+
+  Credentials(CertificateSet first) {
+    contexts = build(first);
+  }
+
+  public CertificateSet inUse() {
+    return contexts.set;
+  }
+
+  void use(CertificateSet next) {
+    contexts = build(next);
+  }
+
   /** For SQL and HTTP clients, which prove themselves by password. */
   public SslContext forAcceptingClients() {
-    return build(SslContextBuilder.forServer(key, certificate).protocols("TLSv1.3", "TLSv1.2"));
+    return new LatestContext(() -> contexts.acceptingClients);
   }
 
   SslContext forAcceptingNodes() {
-    return build(
-        SslContextBuilder.forServer(key, certificate)
-            .protocols("TLSv1.3")
-            .trustManager(authority)
-            .clientAuth(ClientAuth.REQUIRE));
+    return new LatestContext(() -> contexts.acceptingNodes);
   }
 
-  /** The host's name is not checked: each frame names the member it is for. */
+  /** Any node may answer at the address: each frame names the member it is for. */
   SslContext forDialingNodes() {
-    return build(
-        SslContextBuilder.forClient()
-            .protocols("TLSv1.3")
-            .endpointIdentificationAlgorithm(null)
-            .keyManager(key, certificate)
-            .trustManager(authority));
+    return new LatestContext(() -> contexts.dialingNodes);
   }
 
-  private static SslContext build(SslContextBuilder builder) {
+  private static Contexts build(CertificateSet set) {
+    NodeTrust trust = set.trust();
     try {
-      return builder.build();
+      return new Contexts(
+          set,
+          SslContextBuilder.forServer(set.key(), set.chain())
+              .protocols("TLSv1.3", "TLSv1.2")
+              .build(),
+          SslContextBuilder.forServer(set.key(), set.chain())
+              .protocols("TLSv1.3")
+              .trustManager(trust)
+              .clientAuth(ClientAuth.REQUIRE)
+              .build(),
+          SslContextBuilder.forClient()
+              .protocols("TLSv1.3")
+              .endpointIdentificationAlgorithm(null)
+              .keyManager(set.key(), set.chain())
+              .trustManager(trust)
+              .build());
     } catch (SSLException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -2,51 +2,26 @@ package winnow.base.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
-import com.google.common.net.InetAddresses;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.StringReader;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
-import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.ECGenParameterSpec;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Base64;
 import java.util.Collection;
-import java.util.Date;
 import java.util.List;
-import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.encoders.DecoderException;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Presence;
@@ -54,42 +29,47 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
 /**
- * A cluster's secrets folder: its certificate authority ({@code ca.crt}, which clients may have,
- * and {@code ca.key}) and the first password of the user winnow ({@code password}). Every node has
- * a copy, and signs its own certificate at each start. {@code founding-token} is there until a
- * cluster has been founded with these secrets, or joined.
+ * A cluster's secrets folder, of which every node has a copy. It has the authorities that nodes
+ * trust, which clients may have too, and the first password of the user winnow. A node shows the
+ * certificate that it was given there, or else signs one with the key of an {@link OwnAuthority}.
+ * {@code founding-token} is there until a cluster has been founded with these secrets, or joined.
  */
 public record Secrets(Path folder) {
-  private static final X500Principal AUTHORITY = new X500Principal("CN=Winnow cluster authority");
-  private static final Duration LIFETIME = Duration.ofDays(30 * 365);
-
-  /** Certificates start this long ago, so that no clock has to be right. */
-  private static final Duration BACKDATING = Duration.ofDays(365);
-
+  static final String AUTHORITIES = "ca.crt";
+  static final String NODE_NAMES = "node-names";
+  private static final String AUTHORITY_KEY = "ca.key";
+  private static final String CERTIFICATE = "node.crt";
+  private static final String KEY = "node.key";
+  private static final int MAX_FILE_BYTES = 1 << 20;
   private static final String TOKEN = "founding-token";
   private static final String VOTER_RECORD = "voters-";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Makes new secrets, readable by their owner alone. Existing ones are never replaced. */
   public void create() throws IOException, GeneralSecurityException {
-    KeyPair pair = newKeyPair();
-    X509Certificate authority =
-        sign(
-            draft(AUTHORITY, pair.getPublic(), pair.getPublic())
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
-            pair.getPrivate());
+    OwnAuthority authority = OwnAuthority.create();
+    write(AUTHORITIES, pem("CERTIFICATE", authority.certificate().getEncoded()));
+    write(AUTHORITY_KEY, pem("PRIVATE KEY", authority.key().getEncoded()));
+    createPasswordAndToken();
+  }
+
+  /** As {@link #create}, for nodes that are given certificates with these names. */
+  public void createFor(List<String> nodeNames) throws IOException {
+    createPasswordAndToken();
+    write(NODE_NAMES, String.join("\n", nodeNames) + "\n");
+    syncFolder();
+  }
+
+  private void createPasswordAndToken() throws IOException {
     byte[] password = new byte[18];
     RANDOM.nextBytes(password);
-    write("ca.key", pem("PRIVATE KEY", pair.getPrivate().getEncoded()));
-    write("ca.crt", pem("CERTIFICATE", authority.getEncoded()));
     write("password", Base64.getUrlEncoder().encodeToString(password) + "\n");
     renewFoundingToken();
   }
 
   /** Lets these secrets found one more cluster, and forgets the last. */
   public void renewFoundingToken() throws IOException {
-    privateFile("ca.key");
+    privateFile("password");
     Files.deleteIfExists(foundingRecord());
     for (Path record : voterRecords()) {
       Files.delete(record);
@@ -109,7 +89,7 @@ public record Secrets(Path folder) {
     try {
       String password = firstPassword();
       if (password.isEmpty() || password.contains("\0")) {
-        throw damaged("password");
+        throw damaged(folder.resolve("password"));
       }
       Files.delete(folder.resolve(TOKEN));
       syncFolder();
@@ -148,57 +128,94 @@ public record Secrets(Path folder) {
     return Files.readString(folder.resolve("password")).strip();
   }
 
-  /** A fresh key, and a certificate for these host names or addresses. */
+  /**
+   * Fails unless other nodes with this folder would take them.
+   *
+   * @param hosts the names or addresses for a certificate that the node signs for itself
+   */
   public Credentials issue(Collection<String> hosts) throws IOException, GeneralSecurityException {
-    if (Presence.exists(folder.resolve("password"))) {
+    if (has("password")) {
       privateFile("password");
     }
-    X509Certificate authority = authority();
-    PrivateKey authorityKey = authorityKey();
-    GeneralName[] names =
-        hosts.stream()
-            .map(
-                host ->
-                    new GeneralName(
-                        InetAddresses.isInetAddress(host)
-                            ? GeneralName.iPAddress
-                            : GeneralName.dNSName,
-                        host))
-            .toArray(GeneralName[]::new);
-    KeyPair pair = newKeyPair();
-    X509v3CertificateBuilder draft =
-        draft(new X500Principal("CN=Winnow node"), pair.getPublic(), authority.getPublicKey())
-            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-    return new Credentials(authority, pair.getPrivate(), sign(draft, authorityKey));
+    return new Credentials(certificates(hosts));
   }
 
-  private X509Certificate authority() throws IOException {
-    try (InputStream file = Files.newInputStream(folder.resolve("ca.crt"))) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(file);
-    } catch (CertificateException _) {
-      throw damaged("ca.crt");
+  CertificateSet certificates(Collection<String> hosts)
+      throws IOException, GeneralSecurityException {
+    boolean given = has(CERTIFICATE) || has(KEY) || (has(NODE_NAMES) && !has(AUTHORITY_KEY));
+    Path shown = folder.resolve(given ? CERTIFICATE : AUTHORITIES);
+    Path keyFile = privateFile(given ? KEY : AUTHORITY_KEY);
+    List<X509Certificate> authorities = pemFile(folder.resolve(AUTHORITIES)).certificates();
+    PrivateKey key = pemFile(keyFile).key();
+    if (!CertificateSet.isUsable(key)) {
+      throw unfit(
+          keyFile + " must be an RSA key of 2048 bits or more, or an EC key on P-256 or P-384");
     }
+    List<X509Certificate> chain =
+        CertificateSet.chainOf(key, pemFile(shown).certificates(), authorities);
+    if (chain.isEmpty()) {
+      throw unfit(keyFile + " is not the key of any certificate in " + shown);
+    }
+    CertificateSet set =
+        given
+            ? new CertificateSet(authorities, key, chain, nodeNames())
+            : new OwnAuthority(chain.getFirst(), key).issue(hosts, authorities, nodeNames());
+    try {
+      set.check();
+    } catch (CertificateException refused) {
+      throw unfit(shown + " cannot be used: " + refused.getMessage());
+    }
+    return set;
   }
 
-  private PrivateKey authorityKey() throws IOException, GeneralSecurityException {
-    String text = new String(Files.readAllBytes(privateFile("ca.key")), UTF_8);
-    try (PemReader file = new PemReader(new StringReader(text))) {
-      PemObject key = file.readPemObject();
-      if (key == null) {
-        throw damaged("ca.key");
+  private List<String> nodeNames() throws IOException {
+    String text = has(NODE_NAMES) ? new String(read(folder.resolve(NODE_NAMES)), UTF_8) : "";
+    // What is left of a byte order mark or of UTF-16 goes first.
+    String names = text.replaceAll("[\\x00\\uFEFF\\uFFFD]", "").replaceAll("#.*", "");
+    return Splitter.onPattern("[\\s,]").omitEmptyStrings().splitToList(names);
+  }
+
+  /** Changes whenever {@link #certificates} would read something else. */
+  HashCode digest() {
+    Hasher all = Hashing.sha256().newHasher();
+    for (String name : List.of(AUTHORITIES, AUTHORITY_KEY, CERTIFICATE, KEY, NODE_NAMES)) {
+      try {
+        byte[] bytes = read(folder.resolve(name));
+        all.putInt(bytes.length).putBytes(bytes);
+      } catch (IOException _) {
+        all.putInt(-1);
       }
-      return KeyFactory.getInstance("EC")
-          .generatePrivate(new PKCS8EncodedKeySpec(key.getContent()));
-    } catch (IOException | DecoderException | InvalidKeySpecException _) {
-      throw damaged("ca.key");
+    }
+    return all.hash();
+  }
+
+  private boolean has(String name) throws IOException {
+    return Presence.exists(folder.resolve(name));
+  }
+
+  private static PemFile pemFile(Path file) throws IOException {
+    return new PemFile(file, read(file));
+  }
+
+  private static byte[] read(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);
+      if (bytes.length > MAX_FILE_BYTES) {
+        throw new IOException(file + " is larger than 1 MB");
+      }
+      return bytes;
     }
   }
 
-  private WinnowException damaged(String name) {
+  private static WinnowException unfit(String message) {
+    return new WinnowException(SqlState.INVALID_PARAMETER, message);
+  }
+
+  static WinnowException damaged(Path file) {
     return new WinnowException(
         SqlState.DATA_CORRUPTED,
-        folder.resolve(name) + " is empty or damaged",
-        "Copy it from another node, or start all nodes with a new folder from 'winnow secrets'.");
+        file + " is empty or damaged",
+        "Copy it again, from its issuer or another node. Keys must be in PEM form.");
   }
 
   /** PostgreSQL's rule for its key: a group may read only a file that root has given it. */
@@ -213,42 +230,6 @@ public record Secrets(Path folder) {
           "Run 'chmod 600 " + file + "'. If others may have read it, make new secrets.");
     }
     return file;
-  }
-
-  private static KeyPair newKeyPair() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
-  }
-
-  private static X509v3CertificateBuilder draft(
-      X500Principal subject, PublicKey key, PublicKey signer)
-      throws IOException, GeneralSecurityException {
-    Instant now = Instant.now();
-    JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
-    return new JcaX509v3CertificateBuilder(
-            AUTHORITY,
-            new BigInteger(127, RANDOM),
-            Date.from(now.minus(BACKDATING)),
-            Date.from(now.plus(LIFETIME)),
-            subject,
-            key)
-        .addExtension(
-            Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(key))
-        .addExtension(
-            Extension.authorityKeyIdentifier,
-            false,
-            identifiers.createAuthorityKeyIdentifier(signer));
-  }
-
-  private static X509Certificate sign(X509v3CertificateBuilder draft, PrivateKey key)
-      throws GeneralSecurityException {
-    try {
-      return new JcaX509CertificateConverter()
-          .getCertificate(draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
-    } catch (OperatorCreationException failure) {
-      throw new GeneralSecurityException(failure);
-    }
   }
 
   private static String pem(String label, byte[] der) {

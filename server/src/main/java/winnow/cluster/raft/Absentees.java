@@ -3,6 +3,7 @@ package winnow.cluster.raft;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
@@ -79,50 +80,68 @@ public record Absentees(
     }
   }
 
-  public String describe() {
-    if (waitedMillis < 0) {
-      return "This node waits for no voter.";
-    }
-    String acceptDamage =
-        " To give up what is lost, stop all nodes and start them once with"
-            + " --set ledger.accept_damage=1.";
+  /** Without any address or folder, and so fit for anybody. */
+  public String reason() {
+    return reason(
+        one ->
+            one.name.matches("\\d+")
+                ? "node " + one.name
+                : one.role == Role.PREDECESSOR
+                    ? "the process that ran this folder before"
+                    : "an unknown node");
+  }
+
+  private String reason(Function<Absentee, String> naming) {
     if (absent.isEmpty()) {
-      return "Waiting for newer disks: too many voters' logs are damaged, or lack entries that were"
-          + " committed. Put the newest disks back."
-          + acceptDamage;
+      return "Waiting for newer disks: too many voters' logs are damaged, or lack entries that were committed.";
     }
-    String names = absent.stream().map(Absentee::description).collect(joining(", "));
-    String start = " Start " + (absent.size() == 1 ? "it" : "them");
-    if (absent.stream().anyMatch(one -> one.role == Role.PARTNER)) {
-      return "Waiting for "
-          + names
-          + ", since this node's log shows two voters, and both are needed."
-          + start
-          + ". If the cluster has gone on without this node, as it does once this node is given"
-          + " up, start the cluster's newer nodes or empty this node's folder. Only if it has not,"
-          + " and the absent are gone for good or emptied, run "
-          + giveUpCommand()
-          + ".";
-    }
-    if (absent.getFirst().role == Role.FULL) {
-      return "Waiting for " + names + " to write a small file. Free or mend their disks.";
-    }
-    if (absent.getFirst().role == Role.PREDECESSOR) {
-      return "Waiting for the end of "
-          + absent.getFirst().description
-          + ", which may only be paused or cut off, and would serve beside this one. If it has"
-          + " ended for good, run "
-          + giveUpCommand()
-          + ".";
-    }
+    String names = absent.stream().map(naming).collect(joining(", "));
     return "Waiting for "
-        + names
-        + ", since this node cannot show that its log is current."
-        + start
-        + (enoughLogs ? "." : ": the logs at hand are too few or too old to go on with.")
-        + " If that will never be possible, run "
-        + giveUpCommand()
-        + ", which loses any entry that only the absent have.";
+        + switch (role()) {
+          case PARTNER -> names + ", since this node's log shows two voters, and both are needed.";
+          case FULL -> names + " to write a small file.";
+          case PREDECESSOR ->
+              "the end of "
+                  + names
+                  + ", which may only be paused or cut off, and would serve beside this one.";
+          case SURVEYED -> names + ", since this node cannot show that its log is current.";
+        };
+  }
+
+  private Role role() {
+    return absent.stream().anyMatch(one -> one.role == Role.PARTNER)
+        ? Role.PARTNER
+        : absent.getFirst().role;
+  }
+
+  public String describe() {
+    return waitedMillis < 0
+        ? "This node waits for no voter."
+        : reason(Absentee::description) + " " + remedy();
+  }
+
+  private String remedy() {
+    if (absent.isEmpty()) {
+      return "Put the newest disks back. To give up what is lost, stop all nodes and start them once with --set ledger.accept_damage=1.";
+    }
+    String start = "Start " + (absent.size() == 1 ? "it" : "them");
+    return switch (role()) {
+      case PARTNER ->
+          start
+              + ". If the cluster has gone on without this node, as it does once this node is given"
+              + " up, start the cluster's newer nodes or empty this node's folder. Only if it has not,"
+              + " and the absent are gone for good or emptied, run "
+              + giveUpCommand()
+              + ".";
+      case FULL -> "Free or mend their disks.";
+      case PREDECESSOR -> "If it has ended for good, run " + giveUpCommand() + ".";
+      case SURVEYED ->
+          start
+              + (enoughLogs ? "." : ": the logs at hand are too few or too old to go on with.")
+              + " If that will never be possible, run "
+              + giveUpCommand()
+              + ", which loses any entry that only the absent have.";
+    };
   }
 
   private String giveUpCommand() {

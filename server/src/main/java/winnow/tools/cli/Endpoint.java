@@ -7,11 +7,11 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import winnow.base.row.SqlState;
@@ -48,6 +48,16 @@ public final class Endpoint {
     return connect(parts().group(3));
   }
 
+  List<String> hosts() {
+    return withPorts(parts().group(3));
+  }
+
+  private static List<String> withPorts(String hosts) {
+    return Arrays.stream(hosts.split(","))
+        .map(host -> host.matches(".*:[0-9]+") ? host : host + ":5433")
+        .toList();
+  }
+
   private Matcher parts() {
     Matcher parts = URL.matcher(url);
     if (!parts.matches()) {
@@ -72,10 +82,7 @@ public final class Endpoint {
     // A frozen node's machine still accepts connections, so the login needs a limit too.
     properties.setProperty("socketTimeout", "10");
     properties.setProperty("socketFactory", AbortableSockets.class.getName());
-    String hosts =
-        Arrays.stream(hostsAndPorts.split(","))
-            .map(host -> host.matches(".*:[0-9]+") ? host : host + ":5433")
-            .collect(Collectors.joining(","));
+    String hosts = String.join(",", withPorts(hostsAndPorts));
     properties.putAll(safeguards(hosts));
     String database = parts.group(4) == null ? "winnow" : parts.group(4);
     String options = parts.group(5) == null ? "" : parts.group(5);

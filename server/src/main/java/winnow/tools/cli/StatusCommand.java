@@ -51,7 +51,7 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException {
     PrintWriter out = spec.commandLine().getOut();
-    try (Connection connection = endpoint.connect();
+    try (Connection connection = WaitingNodes.connectOrExplain(endpoint);
         Statement statement = connection.createStatement()) {
       if (candidate != null) {
         return mayStop(out, statement, candidate) ? 0 : 1;

@@ -71,10 +71,14 @@ class NettyNetworkTest {
   @Test
   void aNodeWithoutTheClustersSecretsIsNotHeard() throws Exception {
     Credentials ours = secrets("ours").issue(List.of("localhost"));
-    Credentials theirs = secrets("theirs").issue(List.of("localhost"));
+    CertificateSet theirs = secrets("theirs").certificates(List.of("localhost"));
     node(1, ours);
     NettyNetwork foreign =
-        node(2, new Credentials(ours.authority(), theirs.key(), theirs.certificate()));
+        node(
+            2,
+            new Credentials(
+                new CertificateSet(
+                    ours.inUse().authorities(), theirs.key(), theirs.chain(), List.of())));
     NettyNetwork plain = node(3, null);
     for (NettyNetwork stranger : List.of(foreign, plain)) {
       assertThatThrownBy(() -> await(stranger.call(1, SMALL, PATIENCE_MILLIS)))

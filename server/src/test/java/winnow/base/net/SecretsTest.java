@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.Comparator;
 import java.util.List;
 import jdk.jfr.Recording;
@@ -55,6 +56,28 @@ class SecretsTest {
               secrets.spendFoundingToken();
             })
         .hasMessageContaining(folder.resolve(name) + " is empty or damaged");
+  }
+
+  @Test
+  void theKeyOfAnotherAuthorityIsRefused() throws Exception {
+    secrets.create();
+    new Secrets(parent.resolve("other")).create();
+    Files.write(folder.resolve("ca.key"), Files.readAllBytes(parent.resolve("other/ca.key")));
+
+    assertThatThrownBy(() -> secrets.issue(List.of("localhost")))
+        .hasMessageContaining("ca.key is not the key of any certificate in");
+  }
+
+  @Test
+  void aNodeSignsAsThatOfSeveralAuthoritiesWhoseKeyItHas() throws Exception {
+    secrets.create();
+    X509Certificate own = secrets.certificates(List.of("localhost")).authority();
+    new Secrets(parent.resolve("other")).create();
+    Path bundle = folder.resolve("ca.crt");
+    Files.writeString(
+        bundle, Files.readString(parent.resolve("other/ca.crt")) + Files.readString(bundle));
+
+    assertThat(secrets.certificates(List.of("localhost")).authority()).isEqualTo(own);
   }
 
   /** A power loss can leave zeros, and SCRAM makes the same of those as of no password. */

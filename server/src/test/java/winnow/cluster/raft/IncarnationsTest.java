@@ -84,7 +84,7 @@ class IncarnationsTest {
   /** They might both restart, and then count an earlier process. */
   @Test
   void aVoterWaitsWhileMoreThanFOthersCannotStoreItsIncarnation() throws IOException {
-    first.stop();
+    first.powerOff();
     fillDisk(leader);
     Path obstacle = fillDisk(second);
 

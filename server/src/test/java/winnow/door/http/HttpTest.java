@@ -226,7 +226,7 @@ class HttpTest {
     Credentials credentials = secrets.issue(List.of("127.0.0.1"));
     KeyStore trusted = KeyStore.getInstance("PKCS12");
     trusted.load(null, null);
-    trusted.setCertificateEntry("authority", credentials.authority());
+    trusted.setCertificateEntry("authority", credentials.inUse().authority());
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(trusted);
     SSLContext context = SSLContext.getInstance("TLS");
