@@ -20,6 +20,18 @@ groups:
         expr: max(winnow_nodes_down) > 0
         for: 2m
         labels: { severity: ticket }
+      - alert: WinnowNodeDoesNotServe
+        expr: winnow_start_waited_seconds > 120
+        labels: { severity: page }
+        annotations: { summary: "Its /health and its log say what it waits for." }
+      - alert: WinnowCertificateExpires
+        expr: winnow_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+      - alert: WinnowCertificateIsRefused
+        expr: winnow_certificate_refused > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The node's log says why." }
       - alert: WinnowCopiesAreMissing
         expr: max(winnow_copies_missing) > 0
         for: 30m

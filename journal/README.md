@@ -12,6 +12,8 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The relay tree, and what the leader pays as N grows](relay-tree.md)
 - [Voters with old or damaged disks](old-disks.md)
 - [No timeout decides whether a voter is current](no-timeout-decides.md)
+- [A restart note lets a bare majority serve](restart-note.md)
+- [The users' own certificates](own-certificates.md)
 - [Numbered fields, and a level for the cluster](numbered-fields.md)
 - [Quick cuts](quick-cuts.md)
 - [The catalog's identities and past](catalog-past.md)

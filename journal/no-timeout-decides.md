@@ -15,7 +15,7 @@ for five voters.
 |---|---|
 | A longer grace period | It moves the fault, and does not remove it. |
 | Inode numbers and change times, which a copy alters | A file system's or a virtual machine's snapshot keeps them. |
-| A counter in shared memory, which outlives a process but not a boot | A member that ran on another machine in between would find its old counter matching its old folder. |
+| A counter in shared memory, which outlives a process but not a boot | A member that ran on another machine in between would find its old counter matching its old folder. [Incarnations later closed that gap](restart-note.md). |
 | A mark left by an orderly stop | The copy has the mark too. |
 | What non-voters have applied | It can show that a log is old, and is used for that. It cannot show that one is new. |
 | An empty node at the voter's address | Sound, since that voter counts among the F. Kept, and now found by asking the address, because an empty node tells only its own `--join` list. |

@@ -5,8 +5,8 @@ that no fix exists are by a model that had not written the arguments.
 
 ## A restart while a voter is absent
 
-Of three nodes, two are killed and one of them starts again. It waits for the third until an operator acts, and so nothing is served.
-Test: `twoOfThreeNodesServeAfterOneOfThemRestarts`.
+Of three nodes one is down, and another is rebooted, or both others restart together. They wait for the third until an operator acts, and so nothing is served.
+Test: `twoOfThreeNodesServeAfterBothRestart`. One restart without a reboot is fixed, by [the restart note](../restart-note.md), which is none of the attempts below.
 
 **Cause.** Say A runs, B has restarted and C is absent. B and C may have elected C and committed entries, and B's disk may since have been restored.
 A and B would see just what they see after a plain restart. See [the survey](../no-timeout-decides.md).
@@ -19,10 +19,10 @@ A and B would see just what they see after a plain restart. See [the survey](../
 | While A and B both run, drop the silent C from the voters, though no node can take its place | **Breaks "any F down".** On real Ratis servers C was cut off and dropped, B was stopped, and the cut healed. A and C served nothing in 25 s. Without the drop they served. If B's disk is gone that is for ever: giving B up ends a survey, but elects nobody among two voters. |
 
 The first two rows are reasoned. The third is from `SurveyHistoriesTest`, which tries every order of stops, restores, surveys and one commit on the real `Survey`.
-For today's rule it finds no loss in 184 states of three voters and 11,104 of five. The simulator could not help, since it has no Raft.
+For the rule without notes it finds no loss in 184 states of three voters and 11,104 of five. The simulator could not help, since it has no Raft.
 
-Neither of the last two was built. Dropping C trades a wait that an operator can end for an outage that nobody can. The note's safe form needs an orderly stop, which
-nodes do not have, and covers neither a crash nor the test's case. The search also leaves out terms, changes of voters, copied folders and `give-up`, so it does not show that form safe.
+Neither of the last two was built. Dropping C trades a wait that an operator can end for an outage that nobody can. The note's safe form needs an orderly stop, and
+covers neither a crash nor the test's case. The search also leaves out terms, changes of voters, copied folders and `give-up`, so it does not show that form safe.
 
 ## Five nodes down among eleven or more
 

@@ -38,6 +38,18 @@ class HealthyMajorityTest {
   }
 
   @Test
+  void twoOfThreeNodesServeAfterBothRestart() throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3)) {
+      cluster.killAll();
+      cluster.start(0);
+      String said = cluster.winnow("cluster", "start", "--dir=" + dir, "--node=1");
+
+      String waitForTheDeadNode = "(" + cluster.endpoints().hosts().get(2) + ")";
+      KnownBug.shows(waitForTheDeadNode, () -> assertThat(said).contains("serves at"));
+    }
+  }
+
+  @Test
   void withOneOfThreeDownForLongTheOthersAreKilledInTurnUnderLoad() throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, 3);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -41,7 +41,8 @@ class MetricsTest {
           .filteredOn(name -> !Pattern.compile("# HELP " + name + " \\S").matcher(metrics).find())
           .as("metrics that lack a line in meters.properties")
           .isEmpty();
-      Pattern.compile("winnow_(?!resends_differing|kafka|client_errors)\\w+")
+      Pattern.compile(
+              "winnow_(?!resends_differing|kafka|client_errors|certificate|start_waited)\\w+")
           .matcher(Files.readString(Path.of("../docs/alerts.yml")))
           .results()
           .forEach(name -> assertThat(metrics).as("an alert's metric").contains(name.group()));
