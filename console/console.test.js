@@ -164,7 +164,8 @@ test("shows coverage, nodes and duplicates", async () => {
   await shows("#nodes", "leader");
   assert.equal(await page.locator("#nodes tbody tr").count(), NODES);
   const cells = await page.locator("#tables td").allTextContents();
-  assert.deepEqual(cells, ["trades", "50,000", "253", "0.50%"]);
+  assert.deepEqual(cells.slice(0, 4), ["trades", "50,000", "253", "0.50%"]);
+  assert.match(cells.slice(4).join(), /^[\d.]+ [kM]B,[\d.]+ [kM]?B$/);
 });
 
 test("marks where the latest resends differ from their winners", async () => {

@@ -30,6 +30,10 @@ enum Invariant {
   FILES_OUTLAST_THEIR_ROWS,
   /** Each acknowledged row leaves its key, number and verdict when it expires. */
   KEYS_OUTLAST_THEIR_ROWS,
+  /** A bound never falls, and no later entry numbers a row below it. */
+  CLOSED_STAYS_CLOSED,
+  /** Once faults end, the keys of closed and expired days leave the ledger, disks and index. */
+  SPENT_KEYS_GO,
   /** No committed verdict is ever outvoted. */
   NO_ALARM,
   /** Clients see only errors that say what to do. */

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Settings;
 import winnow.base.row.Type;
@@ -24,6 +25,9 @@ final class Simulation {
   /** From this seed on, one more table expires, and at last every copy of the index is lost. */
   static final long FIRST_EXPIRING_SEED = 2_000_000;
 
+  /** From this seed on, yet another table closes its days and expires them. */
+  static final long FIRST_CLOSING_SEED = 2_500_000;
+
   private static final long STORM_MILLIS = 6_000;
   private static final long LAST_FAULT_ENDS_MILLIS = 6_000;
   private static final long RECOVERY_MILLIS = 120_000;
@@ -34,6 +38,7 @@ final class Simulation {
   private final World world;
   private final List<Clients> tables;
   private final @Nullable ExpiringClients expiring;
+  private final @Nullable ClosingClients closing;
   private boolean storming = true;
 
   Simulation(long seed) {
@@ -55,6 +60,7 @@ final class Simulation {
             new Clients(world, services, Type.TEXT, outcomes),
             new Clients(world, services, Type.INT8, outcomes));
     expiring = seed >= FIRST_EXPIRING_SEED ? new ExpiringClients(world, services, outcomes) : null;
+    closing = seed >= FIRST_CLOSING_SEED ? new ClosingClients(world, services, outcomes) : null;
   }
 
   /** Throws AssertionError if an invariant breaks. Otherwise counts what happened. */
@@ -67,6 +73,10 @@ final class Simulation {
       repeat(60, expiring::write);
       repeat(200, expiring::read);
     }
+    if (closing != null) {
+      repeat(40, closing::write);
+      repeat(100, closing::read);
+    }
     world.runFor(STORM_MILLIS);
     storming = false;
     world.runFor(LAST_FAULT_ENDS_MILLIS);
@@ -76,8 +86,23 @@ final class Simulation {
     if (expiring != null) {
       resendAfterLosingTheIndex(expiring);
     }
+    if (closing != null) {
+      closeAndExpireAll(closing);
+    }
     outcomes.put("events", (int) world.events());
     return outcomes;
+  }
+
+  private void closeAndExpireAll(ClosingClients clients) {
+    SimNode node = world.nodes().getFirst();
+    succeed("a resend of all open keys", clients.resendOpen(node));
+    succeed("the last closing", clients.closeAll(node));
+    awaitRecovery();
+    succeed("a read of the last rows", clients.scan(node));
+    clients.review();
+    succeed("the last expiry", clients.expireAll(node));
+    await(clients::leftOver, Invariant.SPENT_KEYS_GO);
+    awaitRecovery();
   }
 
   private void recover() {
@@ -113,9 +138,13 @@ final class Simulation {
   }
 
   private void awaitRecovery() {
+    await(this::shortfall, Invariant.CLUSTER_RECOVERS);
+  }
+
+  private void await(Supplier<String> lacking, Invariant invariant) {
     long deadline = world.nowMillis() + RECOVERY_MILLIS;
-    while (!shortfall().isEmpty()) {
-      Invariant.CLUSTER_RECOVERS.check(world.nowMillis() < deadline, this::shortfall);
+    while (!lacking.get().isEmpty()) {
+      invariant.check(world.nowMillis() < deadline, lacking);
       world.runFor(100);
     }
   }

@@ -42,6 +42,16 @@ class SimulationTest {
   }
 
   @Test
+  void everyInvariantHoldsWhileDaysCloseAndTheirKeysGo() {
+    Map<String, Long> totals = new ConcurrentSkipListMap<>();
+    int threads = Runtime.getRuntime().availableProcessors();
+
+    assertThat(Simulate.run(Simulation.FIRST_CLOSING_SEED, 24, 0, threads, totals)).isEmpty();
+    assertThat(totals.get("closing write 23514")).isGreaterThan(100);
+    assertThat(totals.get("stubs removed")).isGreaterThan(100);
+  }
+
+  @Test
   void everyInvariantHoldsWhileSegmentsAreArchived() {
     int threads = Runtime.getRuntime().availableProcessors();
     assertThat(

@@ -52,6 +52,7 @@ public record DataPath(
                             repair.shortfall(),
                             ranges,
                             repair.lostTables()));
+    TableSizes.serve(host, ledger, store.shelf(), judging);
     Census.serve(host, stock);
     return new DataPath(host, Writer.start(host, ledger, reports), store, judging, repair, stock);
   }

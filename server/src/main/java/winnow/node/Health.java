@@ -17,6 +17,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Restoration;
 import winnow.node.Lookout.Outlook;
+import winnow.query.sql.catalog.SystemTable;
 import winnow.rows.repair.Redundancy;
 import winnow.verdict.round.Lag;
 import winnow.verdict.round.Sequencer;
@@ -81,6 +82,10 @@ final class Health {
     gauge(
         "winnow.nodes.down",
         () -> ofThoseUp(state -> state.cluster().active().stream().filter(m -> !m.up()).count()));
+  }
+
+  SystemTable tableSizes() {
+    return TableSizes.listing(host);
   }
 
   /**

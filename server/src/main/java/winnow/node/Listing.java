@@ -29,7 +29,7 @@ import winnow.query.sql.catalog.SystemTable;
 final class Listing<T> implements SystemTable {
   private static final Set<String> DEFINITIONS =
       Identifiers.words(
-          "tables extents columns roles views view_columns view_reads grants privileges changes subscriptions meters coverage"
+          "tables table_sizes extents columns roles views view_columns view_reads grants privileges changes subscriptions meters coverage"
               + " materialized_views _tables _views _classes _attributes");
 
   /** What an item takes until its row is made, beside the texts that the catalog holds anyway. */

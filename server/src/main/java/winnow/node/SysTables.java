@@ -146,6 +146,7 @@ final class SysTables {
                 "closed_column",
                 t -> t.isOpen() ? "" : t.table.fields().get(t.closed.column()).name())
             .text("closed_before", t -> t.isOpen() ? "" : t.closed.text(t.table, t.closed.bound())),
+        health.tableSizes(),
         Listing.streaming("sys.extents", (state, _) -> extents(state, volumes))
             .number("id", ExtentRow::id)
             .relation("table_name", ExtentRow::table)

@@ -29,6 +29,7 @@ import winnow.lab.peers.Shapes;
       HerdBench.class,
       PositionsBench.class,
       Overload.class,
+      RetentionBench.class,
       WaysBench.class,
       Peers.class,
       Shapes.class,

@@ -69,7 +69,7 @@ final class IndexContender implements Contender {
     try (KeyIndex pupil = opener.apply(other)) {
       while (pupil.judged() < index.judged()) {
         Stretch stretch =
-            index.winners(ALL, pupil.judged(), Long.MAX_VALUE, STRETCH_BYTES, _ -> true);
+            index.winners(ALL, pupil.judged(), Long.MAX_VALUE, STRETCH_BYTES, (_, _, _) -> false);
         pupil.adopt(stretch);
         pupil.tidy();
       }

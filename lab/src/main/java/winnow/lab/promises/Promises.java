@@ -117,7 +117,9 @@ public final class Promises implements Callable<Integer> {
   @Option(names = "--moments", description = "Also reads with winnow.fresh, and as of times.")
   boolean moments;
 
-  @Option(names = "--expiry", description = "Also expires rows, while their keys are resent.")
+  @Option(
+      names = "--expiry",
+      description = "Also expires rows and closes days, while their keys are resent.")
   boolean expiry;
 
   @Option(
@@ -164,6 +166,7 @@ public final class Promises implements Callable<Integer> {
   private @Nullable KafkaFeed kafka;
   private @Nullable Transfers transfers;
   private @Nullable ExpiringTable expiring;
+  private @Nullable ClosingTable closing;
   private @Nullable Amendments amendments;
   private @Nullable Truth truth;
   private final Findings findings = new Findings();
@@ -241,6 +244,8 @@ public final class Promises implements Callable<Integer> {
     if (expiry) {
       expiring = new ExpiringTable(history, endpoints, table, findings);
       expiring.start(clients, new SplittableRandom(seed + 1));
+      closing = new ClosingTable(history, endpoints, table, findings);
+      closing.start(clients, new SplittableRandom(seed - 1));
     }
     if (moments) {
       clients.addMoments(more.split());
@@ -360,6 +365,9 @@ public final class Promises implements Callable<Integer> {
       safety.check(watermark, own);
       service.check(safety::lastSeq, own || healthy, findings);
       new Moments(history).check(safety::lastSeq, own, findings);
+      if (closing != null) {
+        log(closing.finish(client));
+      }
       if (expiring != null) {
         log(expiring.finish(client));
       }

@@ -32,7 +32,9 @@ import winnow.cluster.ledger.OrderCommand;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.TimeSpan;
+import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.WatermarkObservation;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.rows.repair.RepairPlanner;
@@ -201,8 +203,13 @@ final class Years {
         new OrderCommand.Joint(
             List.of(new OrderCommand.Length(marker, 1)), new CatalogCommit(steps, List.of()));
     commit(
-        new OrderCommand.Cut(
-            List.of(), new OrderCommand.Numbering(List.of(), List.of(joint), Long.MAX_VALUE), 0));
+        new OrderCommand.Step(
+            List.of(),
+            new OrderCommand.Numbering(List.of(), List.of(joint), Long.MAX_VALUE),
+            true,
+            new WatermarkObservation(0, 0, Timeline.UNKNOWN_TIME)));
+    // Voters move stamps out of the state, and this life has none.
+    state = state.with(LedgerState.EMPTY.timeline());
     cover(new RoaringBitmap());
     freeze(marker, turn, day);
     tables.forEach(table -> free(new LifetimeCommand.Free(table, floor)));

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.tools.cli.Main;
 
@@ -19,9 +20,13 @@ public final class Commands {
 
   /** What the command printed, and then its exit status. */
   public static String run(ProcessCluster cluster, Object... command) {
+    return run(cluster.endpoints(), command);
+  }
+
+  static String run(Endpoints endpoints, Object... command) {
     List<String> words = new ArrayList<>(Stream.of(command).map(Object::toString).toList());
     if (words.stream().noneMatch(word -> word.startsWith("--url="))) {
-      words.add("--url=" + cluster.endpoints().url());
+      words.add("--url=" + endpoints.url());
     }
     StringWriter said = new StringWriter();
     PrintWriter out = new PrintWriter(said, true);

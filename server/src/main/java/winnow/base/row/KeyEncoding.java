@@ -53,6 +53,15 @@ public final class KeyEncoding {
     return new BytesColumn(data, offsets, null, rows);
   }
 
+  /** The long in an encoded key that follows columns of these forms. */
+  public static long longAfter(Type.Form[] columnsBefore, byte[] key) {
+    int at = 0;
+    for (Type.Form form : columnsBefore) {
+      at += form == Type.Form.LONG ? Long.BYTES : Integer.BYTES + (int) INTS.get(key, at);
+    }
+    return (long) LONGS.get(key, at);
+  }
+
   private static int length(List<Column> columns, int row) {
     int length = 0;
     for (int i = 0; i < columns.size(); i++) {

@@ -5,6 +5,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.verdict.shard.KeyLookup;
@@ -57,6 +58,17 @@ public final class ExpiredRows {
               .formatted(start, scan.table().name(), seq),
           "A job that follows the table may have missed rows. It can go on from %d."
               .formatted(seq));
+    }
+  }
+
+  /**
+   * Refuses a read from this floor on if the key shards, which it has just asked, may have given up
+   * the versions of some of its rows.
+   */
+  static void requireVersionsKept(LedgerState newest, long table, long floor, long watermark) {
+    TableLifetime lifetime = newest.catalog().objects().lifetimeOf(table);
+    if (floor < lifetime.spent().seq()) {
+      throw lifetime.floor().refusal(watermark);
     }
   }
 

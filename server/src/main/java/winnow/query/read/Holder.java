@@ -169,7 +169,12 @@ final class Holder {
         superseded.fitting(state, table, request.watermark(), request.pieces());
     return superseded
         .fetch(state, table, request.watermark(), pieces)
-        .thenCompose(sets -> answer(shared.with(sets), scheduler, state, request.of(pieces)));
+        .thenCompose(
+            sets -> {
+              ExpiredRows.requireVersionsKept(
+                  ledger.state(), table, request.floor(), request.watermark());
+              return answer(shared.with(sets), scheduler, state, request.of(pieces));
+            });
   }
 
   private CompletableFuture<Page> runJoins(

@@ -136,6 +136,7 @@ public final class Reads {
         };
     return keys.supersessions(
             new Supersessions.Selector(table, new long[0], from, until), shared.loop, take)
+        .thenRun(() -> ExpiredRows.requireVersionsKept(shared.ledger.state(), table, floor, until))
         .thenApply(
             _ ->
                 new KeyLookup.Winners(

@@ -1,8 +1,10 @@
 package winnow.verdict.index;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Predicate;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
 
 /** The files of one index, which all indexes of a node keep in one folder. */
 public record IndexFiles(Disk disk, String stem) {
@@ -33,6 +35,20 @@ public record IndexFiles(Disk disk, String stem) {
 
   String run(int id) {
     return FOLDER + "/" + stem + "." + id + ".run";
+  }
+
+  long sizeBytes() {
+    long bytes = 0;
+    for (String name : disk.list(FOLDER)) {
+      if (name.startsWith(stem + ".")) {
+        try (DiskFile file = disk.open(FOLDER + "/" + name)) {
+          bytes += file.size();
+        } catch (UncheckedIOException _) {
+          // A merge has replaced it meanwhile.
+        }
+      }
+    }
+    return bytes;
   }
 
   void syncFolder() {

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
@@ -158,6 +157,10 @@ public final class KeyIndex implements AutoCloseable {
     return logBytes;
   }
 
+  public long diskBytes() {
+    return files.sizeBytes();
+  }
+
   public long memoryBytes() {
     return guard.get(runs::memoryBytes) + rising.bytes();
   }
@@ -285,13 +288,17 @@ public final class KeyIndex implements AutoCloseable {
    * The winners of a range from {@code fromSeq} on, for another index to catch up with.
    *
    * @param untilSeq where to stop, unless judging or {@code maxBytes} stops it sooner
-   * @param tables which tables to include
    */
   public Stretch winners(
-      HashRange range, long fromSeq, long untilSeq, long maxBytes, LongPredicate tables) {
+      HashRange range, long fromSeq, long untilSeq, long maxBytes, KeyTest leftOut) {
     long endSeq = Math.min(untilSeq, judged);
     return guard.watch(
-        () -> StretchBuilder.copy(log, hash, range, fromSeq, endSeq, maxBytes, tables));
+        () -> StretchBuilder.copy(log, hash, range, fromSeq, endSeq, maxBytes, leftOut));
+  }
+
+  /** Takes a count some way towards {@code untilSeq}, which must not be past {@link #judged}. */
+  public KeyCount countMore(KeyCount soFar, long untilSeq, KeyTest picked) {
+    return guard.watch(() -> soFar.advance(log, untilSeq, picked));
   }
 
   /** Whether {@link #tidy} may have something to do. */

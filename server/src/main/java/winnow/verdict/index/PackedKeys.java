@@ -68,6 +68,26 @@ public final class PackedKeys {
     return ordered == null ? data : ordered;
   }
 
+  /**
+   * An array that begins with a key as {@link KeyEncoding} gave it, up to any version: the packed
+   * key's own, or {@code scratch}.
+   */
+  public static byte[] unpack(byte[] key, int length, byte[] scratch) {
+    if (length == 0 || key[0] != MARK) {
+      return key;
+    }
+    int header = VersionedKeys.is(key, 0, length) ? VersionedKeys.HEADER_BYTES : 2;
+    int end = VersionedKeys.baseEnd(key, 0, length);
+    int firstGroup = end - (key[header - 1] & MAX_GROUPS) * Long.BYTES;
+    System.arraycopy(key, header, scratch, 0, firstGroup - header);
+    for (int from = firstGroup, at = from - header; from < end; from += Long.BYTES, at += GROUP) {
+      long pairs = (long) LONGS.get(key, from);
+      LONGS.set(scratch, at, digits((pairs >>> 4) & 15 * ONES));
+      LONGS.set(scratch, at + Long.BYTES, digits(pairs & 15 * ONES));
+    }
+    return scratch;
+  }
+
   private static BytesColumn pack(BytesColumn keys) {
     byte[] data = keys.data();
     int[] starts = keys.offsets();
@@ -134,9 +154,12 @@ public final class PackedKeys {
 
   /** Eight bytes are digits if spelling their values gives the same bytes back. */
   private static boolean isHex(long bytes) {
-    long values = values(bytes);
+    return digits(values(bytes)) == bytes;
+  }
+
+  private static long digits(long values) {
     long letters = ((values + 6 * ONES) >>> 4) & ONES;
-    return values + '0' * ONES + letters * ('a' - '0' - 10) == bytes;
+    return values + '0' * ONES + letters * ('a' - '0' - 10);
   }
 
   /** Each byte's value as a digit, from 0 to 15. */

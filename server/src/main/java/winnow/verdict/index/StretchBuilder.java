@@ -3,12 +3,11 @@ package winnow.verdict.index;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import winnow.base.row.BytesColumn;
 
 /** Gathers records of the key log back into pieces. */
 final class StretchBuilder {
-  private static final int MAX_SCANNED_RECORDS = 1 << 20;
+  static final int MAX_SCANNED_RECORDS = 1 << 20;
 
   private final List<KeyPiece> pieces = new ArrayList<>();
   private long piecesBytes;
@@ -28,21 +27,16 @@ final class StretchBuilder {
       long fromSeq,
       long endSeq,
       long maxBytes,
-      LongPredicate tables) {
+      KeyTest leftOut) {
     StretchBuilder stretch = new StretchBuilder();
     KeyCursor at = new KeyCursor(log);
-    long table = -1;
-    boolean included = false;
     int scanned = 0;
     for (at.seek(fromSeq); at.next() && at.seq() < endSeq; ) {
       if (at.seq() < fromSeq) {
         continue;
       }
-      if (at.table != table) {
-        table = at.table;
-        included = tables.test(table);
-      }
-      if (included && range.contains(hash.place(at.table, at.key, at.keyLength))) {
+      if (!leftOut.test(at.table, at.key, at.keyLength)
+          && range.contains(hash.place(at.table, at.key, at.keyLength))) {
         stretch.add(at);
       }
       if (stretch.sizeBytes() >= maxBytes || ++scanned >= MAX_SCANNED_RECORDS) {

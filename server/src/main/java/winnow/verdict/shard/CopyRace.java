@@ -17,6 +17,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.overlay.Routes;
 
 /** Asks a range's copies in turn, the next when one fails or is slow, until one answers. */
@@ -145,7 +146,8 @@ final class CopyRace<T> {
   }
 
   private void failed(WinnowException failure) {
-    if (failure.state().equals(SqlState.UNDEFINED_TABLE)) {
+    if (failure.state().equals(SqlState.UNDEFINED_TABLE)
+        || failure.state().equals(RowFloor.EXPIRED)) {
       cancelTimer();
       result.completeExceptionally(failure);
     } else {

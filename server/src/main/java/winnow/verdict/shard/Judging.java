@@ -1,6 +1,7 @@
 package winnow.verdict.shard;
 
 import io.micrometer.core.instrument.Gauge;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -11,6 +12,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.overlay.Routes;
 import winnow.rows.store.Store;
+import winnow.verdict.index.KeyIndex;
 import winnow.verdict.index.Sought;
 import winnow.verdict.index.Supersessions;
 import winnow.verdict.round.Reports;
@@ -45,6 +47,11 @@ public final class Judging implements KeyLookup {
     new Placer(context, host.loop("judge-placer")).start();
     Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());
     return new Judging(shards, lookups, SupersessionReads.start(context, shards));
+  }
+
+  /** This node's open ones. */
+  public List<KeyIndex> indexes() {
+    return shards.indexes();
   }
 
   /** How many of this node's copies have not reached the watermark since they were opened. */

@@ -59,7 +59,7 @@ final class KeySupply {
                   request.fromSeq(),
                   request.untilSeq(),
                   request.maxBytes(),
-                  table -> !Shards.isDropped(state, table));
+                  new SpentKeys(state));
           return new Donation(context.ledger().bookmark(state.index()), stretch);
         });
   }

@@ -18,6 +18,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
@@ -127,7 +128,12 @@ final class Lookups {
         }
       }
     }
-    if (Shards.isDropped(context.ledger().state(), request.table())) {
+    LedgerState state = context.ledger().state();
+    RowFloor floor = state.catalog().floorOf(request.table());
+    if (!floor.isWholeAt(request.watermark()) && SpentKeys.endSeq(state, request.table()) > 0) {
+      throw floor.refusal(request.watermark());
+    }
+    if (Shards.isDropped(state, request.table())) {
       throw new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped");
     }
     return found;

@@ -147,9 +147,12 @@ final class Messages {
   /** Winners in the history up to that entry, without those of tables that were dropped by then. */
   record Donation(Bookmark source, Stretch stretch) {}
 
+  /** It may lack those of the rows below {@code spentSeq}. See {@link SpentKeys#endSeq}. */
+  record SupersessionPart(Supersessions found, long spentSeq) {}
+
   /** Asks a node for supersessions in some ranges, up to about {@code most} of them. */
   record ReadSupersessions(List<HashRange> ranges, Supersessions.Selector wanted, int most)
-      implements Request<Supersessions> {
+      implements Request<SupersessionPart> {
     @Override
     public Lane lane() {
       return Lane.BULK;

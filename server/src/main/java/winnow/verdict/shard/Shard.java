@@ -42,7 +42,7 @@ final class Shard {
   enum Role {
     /** A copy, now or in an uncovered round; or a learner. */
     SERVING,
-    /** Being filled from the serving shard, to replace it without the keys of dropped tables. */
+    /** Being filled from the serving shard, to replace it without its {@link SpentKeys}. */
     SUCCESSOR,
     /** No longer needed, but kept a little for others to catch up from. */
     LINGERING,
@@ -73,6 +73,7 @@ final class Shard {
 
   final Name name;
   final IndexManager indexManager;
+  final SpentCount spent;
   private final ShardContext context;
   private final SliceInbox inbox;
   private final HashRange range;
@@ -109,6 +110,7 @@ final class Shard {
     this.onChange = onChange;
     IndexFiles files = new IndexFiles(context.host().disk(), name.stem());
     this.indexManager = new IndexManager(context, files, hash, workers, onChange);
+    this.spent = new SpentCount(context, workers.upkeep());
     this.chaser = new Chaser(context, inbox, range, onChange);
     this.catchUp = new CatchUp(context, range);
     this.roleMillis = context.now();
@@ -257,7 +259,9 @@ final class Shard {
           losers[at[0]].add((int) (seq - batch.get(at[0]).round.firstSeq()));
         };
     for (long table : index.judge(pieces, lose)) {
-      if (!Shards.isDropped(context.ledger().state(), table)) {
+      LedgerState state = context.ledger().state();
+      if (!Shards.isDropped(state, table)
+          && batch.getFirst().round.firstSeq() >= SpentKeys.endSeq(state, table)) {
         throw new WinnowException(
             SqlState.DATA_CORRUPTED,
             "the index differs from the rounds up to " + batch.getLast().round.number());
@@ -265,7 +269,9 @@ final class Shard {
     }
     index.advance(batch.getLast().round.endSeq());
     for (int i = 0; i < losers.length && indexManager.index() == index; i++) {
-      report(index, batch.get(i), losers[i]);
+      if (!SpentKeys.mayBeIn(context.ledger().state(), batch.get(i).round)) {
+        report(index, batch.get(i), losers[i]);
+      }
     }
   }
 

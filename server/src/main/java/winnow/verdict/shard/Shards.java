@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -86,12 +87,15 @@ final class Shards {
 
   /** How many keys this node's indexes hold. Safe from any thread. */
   long keys() {
-    long keys = 0;
-    for (Shard shard : shards) {
-      KeyIndex index = shard.indexManager.index();
-      keys += index == null ? 0 : index.keys();
-    }
-    return keys;
+    return indexes().stream().mapToLong(KeyIndex::keys).sum();
+  }
+
+  /** The open ones. Safe from any thread. */
+  List<KeyIndex> indexes() {
+    return shards.stream()
+        .map(shard -> shard.indexManager.index())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** See {@link Judging#lackedRanges}. Safe from any thread. */
@@ -282,7 +286,7 @@ final class Shards {
       if (shard.role() == Role.LINGERING && shard.millisInRole() > LINGER_MILLIS) {
         discardOnceSure(shard);
       } else if (shard.role() == Role.SERVING) {
-        shedDroppedTables(shard);
+        shedSpentKeys(shard);
       }
     }
     shards = shards.stream().filter(shard -> !shard.indexManager.isGone()).toList();
@@ -308,21 +312,20 @@ final class Shards {
     }
   }
 
-  /** Replaces a shard that is mostly keys of dropped tables by a copy without them. */
-  private void shedDroppedTables(Shard shard) {
+  /**
+   * Replaces a shard that has many {@link SpentKeys} by a copy without them. One at a time, since
+   * the copy takes disk and memory beside it.
+   */
+  private void shedSpentKeys(Shard shard) {
     Shard successor = find(shard.name.range(), Role.SUCCESSOR);
     KeyIndex index = shard.indexManager.index();
     if (successor != null && successor.isCaughtUp(state)) {
       successor.become(Role.SERVING);
       shard.become(Role.DISCARDED);
-    } else if (successor == null && index != null) {
-      long balance = 0;
-      for (Map.Entry<Long, Long> held : index.keysByTable().entrySet()) {
-        balance += isDropped(state, held.getKey()) ? held.getValue() : -held.getValue();
-      }
-      if (balance > 0) {
-        addGeneration(shard.name.range()).become(Role.SUCCESSOR);
-      }
+    } else if (index != null
+        && shards.stream().noneMatch(other -> other.role() == Role.SUCCESSOR)
+        && shard.spent.isWorthRewriting(state, index)) {
+      addGeneration(shard.name.range()).become(Role.SUCCESSOR);
     }
   }
 

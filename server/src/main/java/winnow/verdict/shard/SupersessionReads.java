@@ -15,6 +15,7 @@ import winnow.verdict.index.KeyIndex;
 import winnow.verdict.index.Supersessions;
 import winnow.verdict.index.Supersessions.Selector;
 import winnow.verdict.shard.Messages.ReadSupersessions;
+import winnow.verdict.shard.Messages.SupersessionPart;
 
 /** Both ends of a read of supersessions. Ranges that have the same copies are asked as one. */
 final class SupersessionReads {
@@ -23,6 +24,7 @@ final class SupersessionReads {
 
   private static final int LEAST_PER_ANSWER = 1 << 10;
   private static final long HEDGE_MILLIS = 100;
+  private static final long LEDGER_LAG_MILLIS = 4000;
 
   /** Longer stretches have their own thread, so that they hold up no live read. */
   private static final long SHORT_STRETCH = 1 << 21;
@@ -75,6 +77,7 @@ final class SupersessionReads {
     return new CopyRace<>(
             context, loop, place, ask, () -> answerSoon(ask), _ -> HEDGE_MILLIS, _ -> {})
         .start()
+        .thenCompose(part -> onceKnown(part, ask.wanted().table()))
         .thenComposeAsync(
             part -> {
               parts.accept(part);
@@ -86,13 +89,21 @@ final class SupersessionReads {
             executor);
   }
 
-  private CompletableFuture<Supersessions> answerSoon(ReadSupersessions ask) {
+  /** This node must know that keys are spent before it uses an answer that lacks them. */
+  private CompletableFuture<Supersessions> onceKnown(SupersessionPart part, long table) {
+    return context
+        .ledger()
+        .await(state -> SpentKeys.endSeq(state, table) >= part.spentSeq(), LEDGER_LAG_MILLIS)
+        .thenApply(_ -> part.found());
+  }
+
+  private CompletableFuture<SupersessionPart> answerSoon(ReadSupersessions ask) {
     boolean isShort = ask.wanted().untilSeq() - ask.wanted().fromSeq() <= SHORT_STRETCH;
     return CompletableFuture.supplyAsync(() -> answer(ask), isShort ? Runnable::run : bulk);
   }
 
   /** A shard of a wider range adds those of the rest of it, which are just as true. */
-  private Supersessions answer(ReadSupersessions ask) {
+  private SupersessionPart answer(ReadSupersessions ask) {
     Selector wanted = ask.wanted();
     Supersessions.Builder found = new Supersessions.Builder();
     for (HashRange range : ask.ranges()) {
@@ -107,6 +118,7 @@ final class SupersessionReads {
     if (Shards.isDropped(context.ledger().state(), wanted.table())) {
       throw new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped");
     }
-    return found.build(wanted.untilSeq());
+    return new SupersessionPart(
+        found.build(wanted.untilSeq()), SpentKeys.endSeq(context.ledger().state(), wanted.table()));
   }
 }

@@ -17,6 +17,7 @@ import { offerTables, refreshResends, startResends } from "./console-resends.js"
 
 const REFRESH_MS = 2000;
 const RATE_SAMPLES = 4;
+const UNITS = ["B", "kB", "MB", "GB", "TB", "PB", "EB"];
 
 /** @type {{at: number, rows: number, duplicates: number}[]} */
 const samples = [];
@@ -69,26 +70,46 @@ function showNodes(nodes) {
   showTable("nodes", nodes[0]?.local_name ? [...headings, "Id"] : headings, rows);
 }
 
-/** @param {Record<string, Value>[]} tables */
-function showTables(tables) {
+/** @param {Value | undefined} bytes */
+function size(bytes) {
+  const power = Math.floor(Math.log10(Math.max(1, Number(bytes))) / 3);
+  const shown = `${(Number(bytes) / 1000 ** power).toFixed(power > 0 ? 1 : 0)} ${UNITS[power]}`;
+  return { value: bytes === undefined ? "" : shown, style: "number" };
+}
+
+/** @param {Record<string, Value>[]} tables @param {Record<string, Value>[]} sizes */
+function showTables(tables, sizes) {
+  const sizeOf = new Map(sizes.map((one) => [one.name, one]));
+  const anyLimited = tables.some((table) => Number(table.floor) > 0 || table.closed_column);
   const rows = tables.map((table) => {
     const share = (100 * Number(table.excluded)) / Math.max(1, Number(table.raw_rows));
     const percent = { value: `${share.toFixed(2)}%`, style: "number" };
-    return [plain(table.name), count(table.winners), count(table.excluded), percent];
+    const closed = table.closed_column && `${table.closed_column} before ${table.closed_before}`;
+    return [
+      plain(table.name),
+      count(table.winners),
+      count(table.excluded),
+      percent,
+      size(sizeOf.get(table.name)?.row_bytes),
+      size(sizeOf.get(table.name)?.key_bytes),
+      ...(anyLimited ? [count(table.floor), plain(closed)] : []),
+    ];
   });
-  showTable("tables", ["Table", "Winners", "Duplicates", "Share"], rows);
+  const headings = ["Table", "Winners", "Duplicates", "Share", "Rows on disk", "Keys on disk"];
+  showTable("tables", anyLimited ? [...headings, "Floor", "Closed"] : headings, rows);
 }
 
 async function showStatus() {
   try {
-    const [[coverage = {}], nodes, tables] = await Promise.all([
+    const [[coverage = {}], nodes, tables, sizes] = await Promise.all([
       records("SELECT * FROM sys.coverage"),
       records("SELECT * FROM sys.nodes ORDER BY id"),
       records("SELECT * FROM sys.tables ORDER BY name"),
+      records("SELECT * FROM sys.table_sizes"),
     ]);
     showCoverage(coverage, nodes.filter((node) => !node.up).length);
     showNodes(nodes);
-    showTables(tables);
+    showTables(tables, sizes);
   } catch (failure) {
     say(
       "state",

@@ -194,7 +194,8 @@ class KeyIndexTest {
       }
       int steps = 0;
       for (; pupil.judged() < donor.judged(); steps++) {
-        Stretch stretch = donor.winners(ALL, pupil.judged(), Long.MAX_VALUE, 8192, _ -> true);
+        Stretch stretch =
+            donor.winners(ALL, pupil.judged(), Long.MAX_VALUE, 8192, (_, _, _) -> false);
         for (KeyPiece piece : stretch.pieces()) {
           assertThat(piece.seq(0)).isGreaterThanOrEqualTo(pupil.judged());
           pupil.judge(piece, seq -> assertThat(seq).as("a winner lost").isNegative());
@@ -215,7 +216,7 @@ class KeyIndexTest {
         judgeAndCheck(donor, nextKeys(500, piece % 4 == 0));
       }
       while (pupil.judged() < donor.judged()) {
-        pupil.adopt(donor.winners(ALL, pupil.judged(), Long.MAX_VALUE, 8192, _ -> true));
+        pupil.adopt(donor.winners(ALL, pupil.judged(), Long.MAX_VALUE, 8192, (_, _, _) -> false));
         pupil.tidy();
       }
       assertThat(pupil.keys()).isEqualTo(winners.size());

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +38,22 @@ class PackedKeysTest {
     assertThat(new HashSet<>(packed)).hasSameSizeAs(ordered);
     for (int i = 0; i < ordered.size(); i++) {
       assertThat(pack(List.of(ordered.get(i)))).containsExactly(packed.get(i));
+    }
+  }
+
+  @Test
+  void unpackingGivesAKeyBackUpToItsVersion() {
+    for (String key :
+        List.of("a", HEX, "id-" + HEX, HEX + "x", "\u00f9\0a", "\u00f9" + HEX, HEX.repeat(200))) {
+      for (boolean versioned : new boolean[] {false, true}) {
+        byte[] bytes = Arrays.copyOf(key.getBytes(ISO_8859_1), key.length() + (versioned ? 8 : 0));
+        byte[] packed =
+            PackedKeys.of(new BytesColumn(bytes, new int[] {0, bytes.length}, null, 1), versioned)
+                .copy(0);
+
+        assertThat(PackedKeys.unpack(packed, packed.length, new byte[bytes.length]))
+            .startsWith(key.getBytes(ISO_8859_1));
+      }
     }
   }
 

@@ -101,7 +101,8 @@ class RisingTest {
         KeyIndex pupil = open("b")) {
       feed(donor, 1, 80, this::risingKey);
       pupil.adopt(
-          donor.winners(new HashRange(0, 1L << 32), 0, Long.MAX_VALUE, Long.MAX_VALUE, _ -> true));
+          donor.winners(
+              new HashRange(0, 1L << 32), 0, Long.MAX_VALUE, Long.MAX_VALUE, (_, _, _) -> false));
       feed(pupil, 1, 10, this::oldKey);
       assertThat(pupil.memoryBytes()).isLessThan(WITHOUT_FILTER);
     }

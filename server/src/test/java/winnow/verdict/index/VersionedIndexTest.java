@@ -63,7 +63,7 @@ class VersionedIndexTest {
         KeyIndex copy = open("b", 16)) {
       feed(index, "%d", 40);
       while (copy.judged() < index.judged()) {
-        copy.adopt(index.winners(ALL, copy.judged(), Long.MAX_VALUE, 5000, _ -> true));
+        copy.adopt(index.winners(ALL, copy.judged(), Long.MAX_VALUE, 5000, (_, _, _) -> false));
       }
       assertAgrees(copy);
       assertThat(copy.supersessionDigest(100, 5000))
