@@ -22,6 +22,12 @@ enum Invariant {
   WATERMARK_NEVER_FALLS,
   /** A look-up finds the winner that a scan finds. */
   LOOKUP_AGREES,
+
+  /**
+   * The latest rows at a watermark are the winners below it with the highest versions, less
+   * cancels.
+   */
+  HIGHEST_VERSION_SHOWS,
   /** A floor only rises, to a past watermark, and holds from a number that its own entry gave. */
   FLOOR_TAKES_A_NUMBER,
   /** An answered read has exactly the rows from the floor that held at its watermark. */

@@ -28,6 +28,12 @@ final class Simulation {
   /** From this seed on, yet another table closes its days and expires them. */
   static final long FIRST_CLOSING_SEED = 2_500_000;
 
+  /**
+   * In each of the first two millions of seeds, from this one on, one more table has versions, and
+   * at last every copy of the index is lost.
+   */
+  static final long FIRST_AMENDING_SEED = 500_000;
+
   private static final long STORM_MILLIS = 6_000;
   private static final long LAST_FAULT_ENDS_MILLIS = 6_000;
   private static final long RECOVERY_MILLIS = 120_000;
@@ -39,6 +45,7 @@ final class Simulation {
   private final List<Clients> tables;
   private final @Nullable ExpiringClients expiring;
   private final @Nullable ClosingClients closing;
+  private final @Nullable AmendingClients amending;
   private boolean storming = true;
 
   Simulation(long seed) {
@@ -59,6 +66,10 @@ final class Simulation {
         List.of(
             new Clients(world, services, Type.TEXT, outcomes),
             new Clients(world, services, Type.INT8, outcomes));
+    amending =
+        seed < FIRST_EXPIRING_SEED && seed % FIRST_ARCHIVING_SEED >= FIRST_AMENDING_SEED
+            ? new AmendingClients(world, services, outcomes)
+            : null;
     expiring = seed >= FIRST_EXPIRING_SEED ? new ExpiringClients(world, services, outcomes) : null;
     closing = seed >= FIRST_CLOSING_SEED ? new ClosingClients(world, services, outcomes) : null;
   }
@@ -77,6 +88,10 @@ final class Simulation {
       repeat(40, closing::write);
       repeat(100, closing::read);
     }
+    if (amending != null) {
+      repeat(60, amending::write);
+      repeat(100, amending::read);
+    }
     world.runFor(STORM_MILLIS);
     storming = false;
     world.runFor(LAST_FAULT_ENDS_MILLIS);
@@ -88,6 +103,11 @@ final class Simulation {
     }
     if (closing != null) {
       closeAndExpireAll(closing);
+    }
+    if (amending != null) {
+      reviewLatest(amending);
+      loseTheIndex();
+      reviewLatest(amending);
     }
     outcomes.put("events", (int) world.events());
     return outcomes;
@@ -119,7 +139,15 @@ final class Simulation {
     }
   }
 
-  private void resendAfterLosingTheIndex(ExpiringClients clients) {
+  private void reviewLatest(AmendingClients clients) {
+    for (SimNode node : world.nodes()) {
+      succeed("a read of the latest rows", clients.scan(node));
+      succeed("a look-up of the latest rows", clients.lookUp(node));
+    }
+    succeed("a raw read of versions", clients.review(world.nodes().getFirst()));
+  }
+
+  private void loseTheIndex() {
     for (SimNode node : world.nodes()) {
       node.kill();
       node.disk().names().stream()
@@ -129,6 +157,10 @@ final class Simulation {
     world.nodes().forEach(SimNode::start);
     world.runFor(LAST_FAULT_ENDS_MILLIS);
     awaitRecovery();
+  }
+
+  private void resendAfterLosingTheIndex(ExpiringClients clients) {
+    loseTheIndex();
     SimNode node = world.nodes().getFirst();
     succeed("a resend of all keys", clients.resendAll(node));
     awaitRecovery();

@@ -49,6 +49,13 @@ final class SysTables {
       List<Integer> holders,
       boolean archived) {}
 
+  private record OptionRow(String table, String name, String value) {
+    static Stream<OptionRow> of(Table table) {
+      return table.shownOptions().entrySet().stream()
+          .map(option -> new OptionRow(table.name(), option.getKey(), option.getValue()));
+    }
+  }
+
   private record TableRow(
       Table table,
       long namedSince,
@@ -155,6 +162,12 @@ final class SysTables {
             .number("excluded", ExtentRow::excluded)
             .text("holders", e -> list(e.holders))
             .flag("archived", ExtentRow::archived),
+        Listing.streaming(
+                "sys.table_options",
+                (state, _) -> state.catalog().tables().values().stream().flatMap(OptionRow::of))
+            .relation("table_name", OptionRow::table)
+            .text("name", OptionRow::name)
+            .text("value", OptionRow::value),
         Listing.streaming("sys.columns", (state, _) -> columns(state))
             .number("table_id", c -> c.table.id())
             .relation("table_name", c -> c.table.name())

@@ -16,16 +16,6 @@ final class AmendedEvents {
       "venue text, id bigint, version int, cancelled boolean, account text, day date, quantity bigint, amount numeric(18,2)";
   private static final String NAMES =
       "venue, id, version, cancelled, account, day, quantity, amount";
-  private static final String DERIVE =
-      """
-      DROP TABLE IF EXISTS events, latest.events CASCADE;
-      CREATE TABLE events AS SELECT %s, CASE WHEN before IS NOT NULL THEN least(before, version) END AS _replaced_version FROM (
-        SELECT *, max(version) OVER (PARTITION BY venue, id ORDER BY n ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
-        FROM (SELECT DISTINCT ON (venue, id, version) * FROM sent_events WHERE n < %d ORDER BY venue, id, version, n) w) b;
-      CREATE TABLE latest.events AS SELECT * FROM (
-        SELECT DISTINCT ON (venue, id) %1$s FROM events ORDER BY venue, id, version DESC) l WHERE cancelled IS NOT TRUE;
-      ALTER TABLE latest.events ADD PRIMARY KEY (venue, id);
-      ANALYZE events, latest.events""";
   private static final String VIEW =
       "CREATE VIEW holdings AS SELECT account, sum(quantity) AS held FROM latest.events GROUP BY account";
   private static final int ROWS_PER_COPY = 900;
@@ -81,7 +71,18 @@ final class AmendedEvents {
   }
 
   private void derive(Cut cut) throws SQLException {
-    Sql.execute(postgres, DERIVE.formatted(NAMES, cut.rows));
+    Sql.execute(
+        postgres,
+        """
+      DROP TABLE IF EXISTS events, latest.events CASCADE;
+      CREATE TABLE events AS SELECT %s, CASE WHEN before IS NOT NULL THEN least(before, version) END AS _replaced_version FROM (
+        SELECT *, max(version) OVER (PARTITION BY venue, id ORDER BY n ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
+        FROM (SELECT DISTINCT ON (venue, id, version) * FROM sent_events WHERE n < %d ORDER BY venue, id, version, n) w) b;
+      CREATE TABLE latest.events AS SELECT * FROM (
+        SELECT DISTINCT ON (venue, id) %1$s FROM events ORDER BY venue, id, version DESC) l WHERE cancelled IS NOT TRUE;
+      ALTER TABLE latest.events ADD PRIMARY KEY (venue, id);
+      ANALYZE events, latest.events"""
+            .formatted(NAMES, cut.rows));
     Sql.execute(postgres, VIEW);
   }
 

@@ -25,6 +25,7 @@ class ShortPromiseCheckTest {
                 "--hold=3",
                 "--seed=1",
                 "--expiry",
+                "--amendments",
                 "--set=expiry.graceMillis=2000",
                 "--aim=LEADER,FREEZE",
                 "--faults=ISOLATE,RESTORE,POWER_LOSS_ALL,FLIP_BITS,LOSE_INDEX",

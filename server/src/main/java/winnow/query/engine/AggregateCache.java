@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.WinnowException;
 import winnow.query.engine.Versions.Question;
 import winnow.query.engine.Versions.Version;
 import winnow.query.exec.Streams;
@@ -27,6 +28,9 @@ import winnow.query.read.ReadPlan;
  * stale.
  */
 final class AggregateCache {
+  /** Each later row may have superseded one, and their places are held at once. */
+  private static final long MOST_SUPERSEDED_ROWS = 1 << 18;
+
   /** The first rows of a plan, and the candidates from which later ones can be found. */
   record Found(List<Batch> rows, @Nullable Version candidates) {}
 
@@ -58,13 +62,13 @@ final class AggregateCache {
       return readFrom.apply(0);
     }
     Question question = question(query, partial, fragment.scan(), false);
-    Version local = own.find(question, query.watermark());
+    Version local = unlessSuperseded(own.find(question, query.watermark()), query, fragment.scan());
     if (local != null) {
       hits.increment();
       return advance(query, fragment, local, readFrom, made -> keep(question, made));
     }
     try (SharedResults.Making making = keepers.begin(query, question)) {
-      Version known = making.recall();
+      Version known = unlessSuperseded(making.recall(), query, fragment.scan());
       (known != null ? recalls : misses).increment();
       return advance(query, fragment, known, readFrom, made -> making.offer(keep(question, made)));
     }
@@ -130,7 +134,11 @@ final class AggregateCache {
       }
       query.ticket().need(Ticket.Size.LARGE);
       misses.increment();
-      List<Batch> rows = amongCandidates(query, question(query, plan, scan, true), find);
+      List<Batch> rows =
+          amongCandidates(
+              query,
+              question(query, plan, scan, true),
+              kept -> find.apply(unlessSuperseded(kept, query, scan)));
       making.offer(rows == null ? null : keep(question, Version.at(query.watermark(), rows, null)));
       return rows;
     }
@@ -157,7 +165,31 @@ final class AggregateCache {
 
   private static boolean stands(Version known, Query query, Plan.Scan scan) {
     return known.watermark() >= query.watermark()
-        || !RemoteRows.anyPasses(query, scan, known.watermark());
+        || (unlessSuperseded(known, query, scan) != null
+            && !RemoteRows.anyPasses(query, scan, known.watermark()));
+  }
+
+  /** A version of the latest rows can be added to only while none that it counts is superseded. */
+  private static @Nullable Version unlessSuperseded(
+      @Nullable Version known, Query query, Plan.Scan scan) {
+    if (known == null
+        || scan.mode() != Plan.Mode.LATEST
+        || known.watermark() >= query.watermark()) {
+      return known;
+    } else if (query.watermark() - known.watermark() > MOST_SUPERSEDED_ROWS) {
+      return null;
+    }
+    ReadPlan superseded =
+        WinnowException.await(
+            query
+                .shared()
+                .reads()
+                .superseded(
+                    query.state(), scan.table().id(), known.watermark(), query.watermark()));
+    return !superseded.parts().isEmpty()
+            && RemoteRows.anyPasses(query, scan.afterLookUp(), superseded)
+        ? null
+        : known;
   }
 
   /** Gives the version, or null if it is too large to keep. */
@@ -187,7 +219,6 @@ final class AggregateCache {
     return query.usesCache()
         && scan.mode() != Plan.Mode.KEYS
         && query.floorOf(scan).isWholeAt(query.watermark())
-        && scan.mode() != Plan.Mode.LATEST
         && !Pushdown.of(scan).follows()
         && !Plans.has(plan, AggregateCache::roundsAsItMerges)
         && !Plans.anyExpr(plan, Typing::isVolatile)

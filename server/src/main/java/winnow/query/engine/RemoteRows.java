@@ -45,10 +45,14 @@ final class RemoteRows implements Batches {
 
   /** Whether any row from a sequence number on passes the scan's filter. No cache is asked. */
   static boolean anyPasses(Query query, Plan.Scan scan, long fromSeq) {
+    return anyPasses(query, scan, query.plan(fromSeq, scan));
+  }
+
+  /** The same, for the planned rows. */
+  static boolean anyPasses(Query query, Plan.Scan scan, ReadPlan planned) {
     Plan any =
         new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
-    ReadPlan since = query.plan(fromSeq, scan);
-    try (Batches found = new RemoteRows(query, query.fragment(any, List.of()), since)) {
+    try (Batches found = new RemoteRows(query, query.fragment(any, List.of()), planned)) {
       return found.next() != null;
     }
   }

@@ -53,7 +53,8 @@ record VerifySlice(String table, List<String> key, int from, int to) {
       String name = Identifiers.quote(table);
       // Rows may have expired since the audit's watermark.
       long floor = VerifyPlan.Subject.listed(open, table, "floor", 0);
-      return audit(statement, "keys." + name, "public." + name, floor);
+      return audit(statement, "keys." + name, "public." + name, floor)
+          .plus(new Finding(0, 0, 0, 0, LatestAudit.faults(statement, this, floor)));
     }
   }
 
@@ -105,7 +106,7 @@ record VerifySlice(String table, List<String> key, int from, int to) {
     return new Finding(found[0], found[1], found[2], served + found[3], examples);
   }
 
-  private String filter() {
+  String filter() {
     return to - from == KeyShares.SHARES
         ? ""
         : IntStream.range(0, key.size())

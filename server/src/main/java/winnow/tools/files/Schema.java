@@ -11,11 +11,13 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.base.row.Field;
 import winnow.base.row.Kind;
 import winnow.base.row.Table;
+import winnow.base.row.TableOption;
 import winnow.base.row.Type;
 import winnow.base.value.Identifiers;
 
@@ -97,7 +99,20 @@ final class Schema {
         + columns
         + "  PRIMARY KEY ("
         + key
-        + "))";
+        + "))"
+        + fixedOptions(table);
+  }
+
+  /** The others would begin to change the rows that are being put back. */
+  private static String fixedOptions(Table table) {
+    StringJoiner options = new StringJoiner(", ", " WITH (", ")").setEmptyValue("");
+    for (TableOption option : TableOption.values()) {
+      String value = table.shownOptions().get(option.sqlName());
+      if (option.isFixed() && value != null) {
+        options.add(option.sqlName() + " = " + Identifiers.quote(value));
+      }
+    }
+    return options.toString();
   }
 
   /** What follows COPY. */

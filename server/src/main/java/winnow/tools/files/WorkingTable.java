@@ -129,7 +129,7 @@ final class WorkingTable {
       List<String> earlier =
           Schema.tables(open).stream().map(Table::name).filter(n -> n.startsWith(prefix)).toList();
       if (earlier.isEmpty()) {
-        Table table = new Table(0, name, saved.table().fields(), saved.table().key());
+        Table table = saved.table().withName(name);
         Client.execute(open, Schema.definition(table));
         return 0;
       }

@@ -41,11 +41,11 @@ CREATE VIEW pg_catalog.pg_namespace AS
 SELECT oid::int8, nspname, 10::int8 AS nspowner,
   CASE nspname WHEN 'public' THEN '{winnow=UC/winnow,=U/winnow}' END AS nspacl FROM (VALUES
   (11, 'pg_catalog'), (2200, 'public'), (2201, 'raw'), (2202, 'excluded'), (2203, 'sys'),
-  (2204, 'information_schema')) n (oid, nspname);
+  (2204, 'information_schema'), (2205, 'latest')) n (oid, nspname);
 
 CREATE VIEW pg_catalog.pg_class AS
 SELECT oid, name AS relname,
-  CASE schema WHEN 'public' THEN 2200 WHEN 'raw' THEN 2201 ELSE 2202 END::int8 AS relnamespace,
+  CASE schema WHEN 'public' THEN 2200 WHEN 'raw' THEN 2201 WHEN 'latest' THEN 2205 ELSE 2202 END::int8 AS relnamespace,
   0::int8 AS reltype, 0::int8 AS reloftype, 10::int8 AS relowner,
   CASE kind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END::int8 AS relam,
   0::int8 AS reltablespace, 0 AS relpages, -1::real AS reltuples, 0::int8 AS reltoastrelid,
@@ -54,7 +54,7 @@ SELECT oid, name AS relname,
   false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
   CASE WHEN schema = 'public' AND kind <> 'i' THEN acl END AS relacl, 0 AS relallvisible,
-  0::int8 AS relfrozenxid, 0::int8 AS relminmxid, NULL AS reloptions, NULL AS relpartbound
+  0::int8 AS relfrozenxid, 0::int8 AS relminmxid, nullif(options, '{}') AS reloptions, NULL AS relpartbound
 FROM pg_catalog._classes c LEFT JOIN pg_catalog._acls a ON a.relation = c.relation;
 
 CREATE VIEW pg_catalog.pg_attribute AS

@@ -26,7 +26,7 @@ SELECT 9000::int8 AS oid, 'winnow' AS extname, 10::int8 AS extowner, 11::int8 AS
 CREATE VIEW pg_catalog.pg_depend AS
 SELECT classid::int8, objid, 0 AS objsubid, refclassid::int8, refobjid::int8, 0 AS refobjsubid, deptype FROM (
   SELECT 'pg_namespace'::regclass, oid, 'pg_extension'::regclass, 9000, 'e'
-  FROM pg_catalog.pg_namespace WHERE nspname IN ('raw', 'excluded', 'sys')
+  FROM pg_catalog.pg_namespace WHERE nspname IN ('raw', 'excluded', 'latest', 'sys')
   UNION ALL
   SELECT 'pg_class'::regclass, relid + place, 'pg_extension'::regclass, 9000, 'e'
   FROM pg_catalog._tables, (VALUES (3), (4)) f (place)

@@ -18,7 +18,7 @@ public final class Script {
   public static final int MAX_QUERY_BYTES = 1 << 20;
 
   static final String CORRECTIONS =
-      "Rows are never changed. A correction is a new row with its own key.";
+      "Rows are never changed. A correction is a new row with a higher version, in a table WITH (version_column = ...).";
 
   private static final int MAX_ARGUMENTS = 100;
 

@@ -12,6 +12,7 @@ public final class RelationOids {
   public static final int CONSTRAINT = 2;
   public static final int RAW = 3;
   public static final int EXCLUDED = 4;
+  public static final int LATEST = 5;
 
   /** A table's name and this make the name of its key's index and constraint. */
   public static final String KEY_SUFFIX = "_pkey";
