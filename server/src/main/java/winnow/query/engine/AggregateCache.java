@@ -9,6 +9,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
+import winnow.base.host.Loop;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.WinnowException;
@@ -42,8 +43,9 @@ final class AggregateCache {
 
   AggregateCache(Host host, int self, long budgetBytes) {
     own = new Versions(host, budgetBytes);
-    keepers = new SharedResults(host.network(), self);
-    KeptResults.serve(host, own);
+    Loop loop = host.loop("cache");
+    keepers = new SharedResults(host.network(), loop, self);
+    KeptResults.serve(host, loop, own);
     hits = host.meters().counter("winnow.query.cache", "result", "hit");
     recalls = host.meters().counter("winnow.query.cache", "result", "shared");
     misses = host.meters().counter("winnow.query.cache", "result", "miss");

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.host.Request;
 import winnow.base.row.WinnowException;
@@ -30,6 +31,10 @@ final class SharedResults {
   /** A maker that ends with nothing may have had to wait for its turn, and another takes over. */
   private static final int MAX_WAITS = 2;
 
+  /** A maker may itself wait for a turn that its askers hold, so they do not wait for ever. */
+  private static final int MAX_RENEWALS = 120;
+
+  private static final long RENEWAL_MILLIS = 1000;
   private static final long LOOK_MILLIS = 100;
   private static final KeptResults.Recalled NOTHING = new KeptResults.Recalled(null, false);
 
@@ -39,6 +44,7 @@ final class SharedResults {
     private final Question question;
     private final int keeper;
     private @Nullable Version made;
+    private volatile boolean closed;
 
     private Making(Query query, Question question) {
       this.query = query;
@@ -55,16 +61,30 @@ final class SharedResults {
       for (int waits = 0; ; waits++) {
         KeptResults.Recalled known = ask(recall, patienceMillis);
         if (!known.underWay() || waits == MAX_WAITS) {
+          loop.execute(() -> renewSoon(MAX_RENEWALS));
           return known.version();
         }
-        Version awaited =
-            QueryTask.stalledIf(
-                    () -> true, () -> ask(await, KeptResults.MAKING_MILLIS + patienceMillis))
-                .version();
-        if (awaited != null) {
-          return awaited;
+        while (known.underWay()) {
+          long waitMillis =
+              KeptResults.SILENCE_MILLIS + network.patience().strainMillis() + patienceMillis;
+          known = QueryTask.stalledIf(() -> true, () -> ask(await, waitMillis));
+        }
+        if (known.version() != null) {
+          return known.version();
         }
       }
+    }
+
+    /** Otherwise the slower the cluster, the more askers would make the same result again. */
+    private void renewSoon(int times) {
+      loop.after(
+          RENEWAL_MILLIS,
+          () -> {
+            if (!closed && times > 0) {
+              network.send(keeper, new KeptResults.Working(question, query.watermark()));
+              renewSoon(times - 1);
+            }
+          });
     }
 
     private KeptResults.Recalled ask(Request<KeptResults.Recalled> request, long waitMillis) {
@@ -89,14 +109,17 @@ final class SharedResults {
 
     @Override
     public void close() {
+      closed = true;
       network.send(keeper, new KeptResults.Offer(question, query.watermark(), made));
     }
   }
 
   private final Network network;
+  private final Loop loop;
   private final int self;
 
-  SharedResults(Network network, int self) {
+  SharedResults(Network network, Loop loop, int self) {
+    this.loop = loop;
     this.network = network;
     this.self = self;
   }
