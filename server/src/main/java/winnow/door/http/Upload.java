@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -21,10 +22,24 @@ import winnow.door.session.Session;
 record Upload(Session session, Exchange exchange, ClientMemory memory) {
   /** Stores the rows. The options are COPY's, for CSV. */
   void run(String table, Map<String, List<String>> options, Map<String, String> mapping) {
-    long rows = session.load("POST", table, List.of(), target -> rows(target, options, mapping));
+    AtomicReference<Batches> read = new AtomicReference<>();
+    long rows =
+        session.load(
+            "POST",
+            table,
+            List.of(),
+            target -> {
+              Batches batches = rows(target, options, mapping);
+              read.set(batches);
+              return batches;
+            });
+    String leftOut =
+        mapping.containsKey("where") && read.get() instanceof FieldRows fields
+            ? ",\"left_out\":" + fields.leftOut()
+            : "";
     session.sync();
     session.lingerUntilReadable();
-    exchange.out().putText("{\"rows\":" + rows + "}\n");
+    exchange.out().putText("{\"rows\":" + rows + leftOut + "}\n");
     exchange.finish(HttpResponseStatus.OK, Json.TYPE);
   }
 
@@ -43,7 +58,7 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
       case "text/csv", "text/tab-separated-values" -> {
         if (!Set.of("round").containsAll(mappingOptions.keySet())) {
           throw Exchange.badRequest(
-              "map, where, unknown_fields and epoch are for JSON rows. For CSV, winnow load has them");
+              "map, where, unknown_fields, epoch and decimal_strings are for JSON rows. For CSV, winnow load has them");
         }
         Map<String, List<String>> options = new HashMap<>(given);
         options.put("format", List.of("csv"));

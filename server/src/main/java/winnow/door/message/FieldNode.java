@@ -27,6 +27,9 @@ public final class FieldNode {
   final Mapping mapping;
   int[] slots = {};
 
+  /** Its place among the {@linkplain Mapping#fields fields that the mapping names}, or -1. */
+  int place = -1;
+
   /** The bit of the condition that tests this field, or 0, and the values that meet it. */
   long condition;
 
@@ -90,6 +93,10 @@ public final class FieldNode {
       node.condition = bit;
       node.wanted = test.getValue().stream().map(value -> value.getBytes(UTF_8)).toList();
       bit <<= 1;
+    }
+    int place = 0;
+    for (FieldPath field : mapping.fields()) {
+      root.add(field).place = place++;
     }
     rest.isObject = true;
     rest.isRest = true;
@@ -163,6 +170,7 @@ public final class FieldNode {
   FieldNode withoutInside() {
     FieldNode value = new FieldNode(path, mapping);
     value.slots = slots;
+    value.place = place;
     value.condition = condition;
     value.wanted = wanted;
     return value;

@@ -94,6 +94,9 @@ public final class FieldRows implements Batches {
     }
     try {
       boolean found = source.next(values);
+      if (found) {
+        values.requireFields();
+      }
       if (found && values.isKept()) {
         values.requireRestIsObject();
       }

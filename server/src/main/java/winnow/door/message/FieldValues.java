@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
@@ -27,6 +28,7 @@ public final class FieldValues {
   private static final int MAX_DECIMAL_SCALE = 1000;
   private static final int UUID_BYTES = 16;
   private static final int KEPT_BYTES = 64 << 10;
+  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]++={0,2}");
 
   /** What a slot holds. */
   public enum Held {
@@ -58,6 +60,8 @@ public final class FieldValues {
   private final int conditions;
   private final String rest;
   private final boolean rejectsNulls;
+  private final boolean decimalStrings;
+  private final FoundFields found;
   private ByteSink text = new ByteSink(256);
   private Held[] held = {};
   private long[] spans = {};
@@ -70,12 +74,14 @@ public final class FieldValues {
   private long conditionsMet;
   private @Nullable String unknown;
   private boolean restUnreachable;
-  private boolean everHadRest;
+  private boolean mayHoldBase64;
 
   public FieldValues(Mapping mapping) {
     conditions = mapping.where().size();
     rest = String.join(".", mapping.rest());
     rejectsNulls = mapping.unknownFields() == Mapping.UnknownFields.REJECT;
+    decimalStrings = mapping.decimalStrings();
+    found = new FoundFields(mapping);
   }
 
   public void clear() {
@@ -89,6 +95,13 @@ public final class FieldValues {
     conditionsMet = 0;
     unknown = null;
     restUnreachable = false;
+    mayHoldBase64 = false;
+    found.nextRow();
+  }
+
+  /** Notes that the row is Debezium's, and that no schema says how its decimals are written. */
+  void markAsDebeziums() {
+    mayHoldBase64 = !decimalStrings;
   }
 
   /** Where a reader writes a value before it calls {@link #end}. */
@@ -117,6 +130,7 @@ public final class FieldValues {
   }
 
   private void fill(FieldNode field, Held what) {
+    found.add(field);
     for (int slot : field.slots) {
       if (held(slot) == Held.NOTHING) {
         set(slot, what);
@@ -162,6 +176,10 @@ public final class FieldValues {
     for (int slot : field.slots) {
       set(slot, what);
     }
+    if (what == Held.UNREACHABLE && field.condition == 0) {
+      // It has an error of its own.
+      found.add(field);
+    }
     conditionsMet &= ~field.condition;
     restUnreachable = field.isRest ? what == Held.UNREACHABLE : restUnreachable;
     if (field.isObject) {
@@ -176,13 +194,12 @@ public final class FieldValues {
 
   /** Notes that a field is an object, and says whether any field inside it is wanted. */
   boolean enter(FieldNode field) {
-    everHadRest |= field.isRest;
     fill(field, Held.NESTED);
     return field.isObject;
   }
 
   void putNull(FieldNode field) {
-    everHadRest |= field.isRest;
+    found.addWithInside(field);
     fill(field, Held.NULL);
   }
 
@@ -242,9 +259,18 @@ public final class FieldValues {
     }
   }
 
-  /** Whether any row so far had the field that the map's * stands for. */
-  public boolean everHadRest() {
-    return everHadRest || rest.isEmpty();
+  /** Throws if the row lacks a named field, unless a field that it has leaves it out. */
+  void requireFields() {
+    found.requireInRow(conditionsMet);
+  }
+
+  /** In a file, it is enough that {@linkplain FoundFields#requireInSomeRow some row} has them. */
+  public void noteNeededFields() {
+    found.noteNeeded(conditionsMet);
+  }
+
+  public FoundFields found() {
+    return found;
   }
 
   /** The first field that no column takes, if that is an error. */
@@ -277,6 +303,11 @@ public final class FieldValues {
   public void restate(int slot, Kind column, @Nullable Epoch epoch) {
     switch (held[slot]) {
       case TEXT, NUMBER -> {
+        if (mayHoldBase64 && held[slot] == Held.TEXT && column.isNumber() && isBase64(slot)) {
+          throw invalid(
+              "Debezium may have written this decimal in Base64. Have it send schemas, or set its"
+                  + " decimal.handling.mode to string and say so with decimal_strings true (--decimal-strings)");
+        }
         if (epoch != null
             && column == Kind.DATE
             && held[slot] == Held.NUMBER
@@ -309,6 +340,12 @@ public final class FieldValues {
           throw invalid("the map looks for the field inside an array or a plain value");
       case NOTHING, NULL, FLOAT -> {}
     }
+  }
+
+  private boolean isBase64(int slot) {
+    int length = to(slot) - from(slot);
+    return length % 4 == 0
+        && BASE64.matcher(new String(bytes(), from(slot), length, UTF_8)).matches();
   }
 
   private void restateFix(int slot, Kind column, @Nullable Epoch epoch) {

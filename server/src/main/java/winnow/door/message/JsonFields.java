@@ -26,6 +26,10 @@ public final class JsonFields implements FieldReader {
               StreamReadConstraints.builder().maxNestingDepth(FieldValues.MAX_DEPTH).build())
           .build();
 
+  private static final int OPERATION = 1;
+  private static final int CHANGED_ROW = 2;
+  private static final int DEBEZIUM = OPERATION | CHANGED_ROW;
+
   private interface Opener {
     JsonParser open() throws IOException;
   }
@@ -130,9 +134,11 @@ public final class JsonFields implements FieldReader {
   private void readOutermost(JsonParser json, FieldValues into) throws IOException {
     ConnectSchema schema = null;
     boolean hadPayload = false;
+    int signs = 0;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       FieldNode field = root.child(name);
       boolean object = json.nextToken() == JsonToken.START_OBJECT;
+      signs |= debeziumSigns(name, object);
       if (object && name.equals("schema") && !field.isWanted()) {
         schema = ConnectSchema.read(json);
         if (schema == null) {
@@ -150,6 +156,19 @@ public final class JsonFields implements FieldReader {
     if (schema != null && !hadPayload) {
       into.enter(root.child("schema"));
     }
+    if (signs == DEBEZIUM) {
+      into.markAsDebeziums();
+    }
+  }
+
+  /** Debezium's envelope has an operation and a row. A row that it took out may have its marks. */
+  private static int debeziumSigns(String name, boolean object) {
+    return switch (name) {
+      case "op" -> OPERATION;
+      case "before", "after" -> object ? CHANGED_ROW : 0;
+      case "__op", "__deleted", "__table", "__ts_ms", "__source_ts_ms", "__lsn" -> DEBEZIUM;
+      default -> 0;
+    };
   }
 
   private static void readValue(
@@ -178,9 +197,13 @@ public final class JsonFields implements FieldReader {
   private static void readObject(
       JsonParser json, FieldNode object, @Nullable ConnectSchema schema, FieldValues into)
       throws IOException {
+    int signs = 0;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      json.nextToken();
+      signs |= debeziumSigns(name, json.nextToken() == JsonToken.START_OBJECT);
       readValue(json, object.child(name), schema == null ? null : schema.field(name), into);
+    }
+    if (signs == DEBEZIUM && schema == null) {
+      into.markAsDebeziums();
     }
   }
 

@@ -2,7 +2,9 @@ package winnow.door.message;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,7 +12,6 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -21,20 +22,25 @@ import winnow.base.row.WinnowException;
  * @param columns the field of each column that the map names
  * @param rest the object whose fields the other columns take by name; empty for the row itself
  * @param where a row is kept only if each of these fields has one of its values
+ * @param optional the fields that a row may lack
+ * @param decimalStrings whether Debezium's decimals in quotes are digits, and not Base64
  * @param round whether a value may lose digits, as in COPY
  */
 public record Mapping(
     Map<String, FieldPath> columns,
     List<String> rest,
     Map<FieldPath, List<String>> where,
+    Set<FieldPath> optional,
     UnknownFields unknownFields,
     @Nullable Epoch epoch,
+    boolean decimalStrings,
     boolean round) {
   public static final Set<String> OPTIONS =
-      Set.of("map", "where", "unknown_fields", "epoch", "round");
+      Set.of("map", "where", "unknown_fields", "epoch", "decimal_strings", "round");
 
   private static final int MAX_CHARACTERS = 100_000;
-  private static final String PATH = FieldPath.NAME + "(?:\\." + FieldPath.NAME + ")*+";
+  private static final String PATH =
+      FieldPath.NAME + "(?:\\." + FieldPath.NAME + ")*+(?:\\?\\s*+)?";
   private static final Pattern COLUMN_IS_FIELD = pair(FieldPath.NAME, PATH);
   private static final Pattern FIELD_IS_VALUE = pair(PATH, "[^\",=]++|" + FieldPath.NAME);
 
@@ -54,10 +60,11 @@ public record Mapping(
   /** Reads those of the options that are among {@link #OPTIONS}. */
   public static Mapping of(Map<String, String> options) {
     Map<String, FieldPath> columns = new LinkedHashMap<>();
+    Set<FieldPath> optional = new HashSet<>();
     for (MatchResult pair : pairs(options, "map", COLUMN_IS_FIELD, "COLUMN = FIELD")) {
       String column = FieldPath.unquoted(pair.group(1));
       require(
-          columns.put(column, FieldPath.parse(pair.group(2))) == null,
+          columns.put(column, field(pair.group(2), optional)) == null,
           "the map names " + column + " twice");
     }
     String unknown =
@@ -67,20 +74,42 @@ public record Mapping(
     Map<FieldPath, List<String>> where = new LinkedHashMap<>();
     for (MatchResult pair : pairs(options, "where", FIELD_IS_VALUE, "FIELD = VALUE")) {
       where
-          .computeIfAbsent(FieldPath.parse(pair.group(1)), _ -> new ArrayList<>())
+          .computeIfAbsent(field(pair.group(1), optional), _ -> new ArrayList<>())
           .add(FieldPath.unquoted(pair.group(2)));
     }
     require(where.size() <= Long.SIZE, "where tests at most " + Long.SIZE + " fields");
     String epoch = options.get("epoch");
-    String round = options.getOrDefault("round", "false");
-    require(round.matches("(?i)true|on|false|off"), "round is true or false");
+    List<String> restNames =
+        rest == null ? List.of() : rest.names().stream().filter(name -> !name.equals("*")).toList();
+    if (optional.contains(rest)) {
+      optional.add(new FieldPath(restNames, false));
+    }
     return new Mapping(
         columns,
-        rest == null ? List.of() : rest.names().stream().filter(name -> !name.equals("*")).toList(),
+        restNames,
         where,
+        optional,
         choice("unknown_fields", unknown, UnknownFields.values()),
         epoch == null ? null : choice("epoch", epoch, Epoch.values()),
-        round.matches("(?i)true|on"));
+        flag(options, "decimal_strings"),
+        flag(options, "round"));
+  }
+
+  /** Adds it to {@code optional} if a question mark follows it. */
+  private static FieldPath field(String text, Set<FieldPath> optional) {
+    if (!text.strip().endsWith("?")) {
+      return FieldPath.parse(text);
+    }
+    FieldPath field = FieldPath.parse(text.substring(0, text.lastIndexOf('?')));
+    require(!field.toString().isEmpty(), "a question mark follows a field's name");
+    optional.add(field);
+    return field;
+  }
+
+  private static boolean flag(Map<String, String> options, String option) {
+    String word = options.getOrDefault(option, "false");
+    require(word.matches("(?i)true|on|false|off"), option + " is true or false");
+    return word.matches("(?i)true|on");
   }
 
   private static List<MatchResult> pairs(
@@ -111,14 +140,19 @@ public record Mapping(
                     option + " is one of " + Arrays.toString(choices).toLowerCase(Locale.ROOT)));
   }
 
-  /** The fields that the map and the conditions name. */
+  /** The fields that the conditions name, and then the map's other ones. */
   public List<FieldPath> fields() {
-    return Stream.concat(columns.values().stream(), where.keySet().stream()).toList();
+    Set<FieldPath> fields = new LinkedHashSet<>(where.keySet());
+    if (!rest.isEmpty()) {
+      fields.add(new FieldPath(rest, false));
+    }
+    fields.addAll(columns.values());
+    return List.copyOf(fields);
   }
 
   /** Whether it takes every row, and every column by its own name. */
   public boolean isByName() {
-    return fields().isEmpty() && rest.isEmpty();
+    return fields().isEmpty();
   }
 
   /** For rows that are no Kafka messages. */

@@ -51,15 +51,18 @@ public final class MessageFields implements FieldReader {
     return true;
   }
 
-  /** A tombstone counts as a row without fields, so that a condition can leave it out. */
+  /** A tombstone counts as a row that is null, so that a condition can leave it out. */
   private FieldReader open(byte @Nullable [] value) {
     if (value == null) {
-      return FieldReader.ofOne(_ -> {});
+      return FieldReader.ofOne(into -> into.putNull(root));
     }
     return value.length == 0 ? _ -> false : decoder.open(value, 0);
   }
 
   private void add(TopicMessage from, List<String> names, FieldNode field, FieldValues into) {
+    if (!names.getFirst().equals("$header")) {
+      into.found().add(field);
+    }
     switch (names.getFirst()) {
       case "$partition" -> into.putLong(field, from.partition());
       case "$offset" -> into.putLong(field, from.offset());

@@ -94,9 +94,6 @@ public record MessageFormat(Map<String, String> options) {
   }
 
   private static void requireFields(Mapping mapping, Predicate<List<String>> exists) {
-    Mapping.require(
-        mapping.rest().isEmpty() || exists.test(mapping.rest()),
-        "the schema has no field " + String.join(".", mapping.rest()));
     for (FieldPath field : mapping.fields()) {
       Mapping.require(
           field.outside() || exists.test(field.names()), "the schema has no field " + field);

@@ -44,6 +44,9 @@ public final class ProtobufFields implements MessageDecoder {
   /** For each member, the last row that had it. */
   private final long[] seenInRow;
 
+  /** In the outermost type, the named fields that it declares. A sender leaves out unset ones. */
+  private final List<FieldNode> declared;
+
   private long rows;
 
   public ProtobufFields(Descriptor type, FieldNode object) {
@@ -57,6 +60,13 @@ public final class ProtobufFields implements MessageDecoder {
     neverAbsent =
         IntStream.range(0, members.length).filter(at -> isNeverAbsent(members[at])).toArray();
     seenInRow = new long[members.length];
+    declared =
+        object.path.isEmpty()
+            ? object.mapping.fields().stream()
+                .filter(field -> !field.outside() && has(type, field.names()))
+                .map(field -> object.at(field.names()))
+                .toList()
+            : List.of();
   }
 
   private static Member member(FieldDescriptor field, FieldNode object) {
@@ -100,6 +110,7 @@ public final class ProtobufFields implements MessageDecoder {
   public FieldReader open(byte[] message, int from) {
     return FieldReader.ofOne(
         into -> {
+          declared.forEach(into.found()::add);
           try {
             read(message, from, message.length, ++rows, into);
           } catch (IOException malformed) {

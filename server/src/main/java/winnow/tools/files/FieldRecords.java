@@ -117,6 +117,7 @@ final class FieldRecords implements Records {
         if (!reader.next(values)) {
           break;
         }
+        values.noteNeededFields();
         pending = values.isKept();
         leftOut += pending ? 0 : 1;
       }
@@ -128,9 +129,7 @@ final class FieldRecords implements Records {
           encoding ? Problems.of(failure.getMessage(), TextFile.SAY_ENCODING) : failure);
     }
     if (!pending) {
-      if (!used.isEmpty() && !values.everHadRest()) {
-        throw Problems.of("no row has the field " + String.join(".", mapping.rest()));
-      }
+      values.found().requireInSomeRow();
       return false;
     }
     if (table != null && values.unknown() != null) {

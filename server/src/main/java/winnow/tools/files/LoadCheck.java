@@ -203,7 +203,9 @@ final class LoadCheck {
         .columns()
         .forEach(
             (column, field) -> {
-              if (rows > 0 && !columnsInFiles.contains(Headers.column(table, column))) {
+              if (rows > 0
+                  && !reading.mapping().optional().contains(field)
+                  && !columnsInFiles.contains(Headers.column(table, column))) {
                 throw Problems.of(
                     "no row has the field " + field + ", from which --map takes " + column,
                     "Check its spelling. If the column is to be NULL, leave it out of the map.\n"

@@ -123,6 +123,11 @@ public final class Reading {
   boolean round;
 
   @Option(
+      names = "--decimal-strings",
+      description = "In Debezium's JSON without schemas, decimals in quotes are not Base64.")
+  boolean decimalStrings;
+
+  @Option(
       names = "--keys-are-numbers",
       description = "In a key column of numbers, 007, +7 and 7e0 are the key 7.")
   boolean keysAreNumbers;
@@ -178,6 +183,7 @@ public final class Reading {
     if (skipUnknownColumns) {
       options.put("unknown_fields", "skip");
     }
+    options.put("decimal_strings", String.valueOf(decimalStrings));
     return Mapping.of(options);
   }
 

@@ -145,7 +145,15 @@ class HttpTest {
     String url = "/tables/m/rows?map=k=a.id&map=amount=a.sum&where=op=c";
     String json = "{\"op\":\"c\",\"a\":{\"id\":1,\"sum\":1.005}} {\"op\":\"d\"}";
     assertThat(post(url, json, TYPE, JSON_LINES)).startsWith("400").contains("would lose");
-    assertThat(post(url + "&round=true", json, TYPE, JSON_LINES)).isEqualTo("200 {\"rows\":1}");
+    assertThat(post(url + "&round=true", json, TYPE, JSON_LINES))
+        .isEqualTo("200 {\"rows\":1,\"left_out\":1}");
+    assertThat(post(url.replace("a.sum", "a.sun"), json, TYPE, JSON_LINES))
+        .startsWith("400")
+        .contains("no field a.sun");
+    assertThat(post(url.replace("a.sum", "a.fee?"), json, TYPE, JSON_LINES)).startsWith("200");
+    assertThat(post(url.replace("=op=", "=po="), json, TYPE, JSON_LINES))
+        .startsWith("400")
+        .contains("no field po");
     String csv = "k,amount\n2,1.005\n";
     assertThat(post("/tables/m/rows", csv, TYPE, "text/csv"))
         .startsWith("400")

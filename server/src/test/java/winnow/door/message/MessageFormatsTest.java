@@ -174,7 +174,7 @@ class MessageFormatsTest {
           map:amount = a.sum | {"trade_id":1,"a":[{"sum":1}]} | error: inside an array
           map:note = "a.b", amount = trade_id | {"trade_id":1,"a.b":"x"} | 1,1.00,,x
           map:* = after.*;where:op = c, op = r | {"after":{"trade_id":1},"op":"c"} {"after":[],"op":"d"} {"after":{"trade_id":2},"op":"r"} | 1/2
-          where:note = a, amount = 1.5 | {"trade_id":1,"note":"a"} {"trade_id":2,"note":"a","amount":1.5} | 2,1.50,,a
+          where:note = a, amount? = 1.5 | {"trade_id":1,"note":"a"} {"trade_id":2,"note":"a","amount":1.5} | 2,1.50,,a
           map:trade_id = $key, amount = $offset, at = $time, note = $header.a.b, blob = $key | {} | 42,9.00,1970-01-01 00:00:01.5+00,head,,\\x3432
           '' | {"trade_id":1.0} | error: invalid input syntax for type bigint
           epoch:micros;round:true | {"trade_id":1,"day":20454} {"trade_id":2,"day":-1} {"trade_id":3,"day":2932896} | 1,,,,2026-01-01/2,,,,1969-12-31/3,,,,9999-12-31
@@ -184,7 +184,25 @@ class MessageFormatsTest {
           map:note = amount.currency | {"trade_id":1,"amount":{"value":1,"currency":"EUR"}} | error: holds an object or an array
           '' | {"trade_id":1,"schema":{"type":"struct"}} | error: column schema
           unknown_fields:skip | {"schema":{"type":[1],"fields":[[],2]},"payload":{"amount":1},"trade_id":1} | 1
-          map:trade_id = $partition, note = $header.none | {} | 3
+          map:trade_id = $partition, note = $header.none? | {} | 3
+          map:trade_id = $partition, note = $header.none | {} | error: no field $header.none
+          map:amount = a.sun | {"trade_id":1,"a":{"sum":1}} | error: no field a.sun, which the map names
+          map:amount = a.fee?, note = "a.b" ? , lots = n? | {"trade_id":1,"a":{},"n":2} | 1,,,,,,2
+          map:note = "a?" | {"trade_id":1,"a?":"x"} | 1,,,x
+          map:note = ? | {} | error: a question mark follows
+          map:amount = fee | {"trade_id":1,"fee":null} | 1
+          map:trade_id = $key, * = aftr | {"after":{"amount":1}} | error: no field aftr
+          map:trade_id = $key, * = more.*? | {} | 42
+          where:nte = a | {"trade_id":1,"note":"a"} | error: no field nte, which where tests
+          where:note.x = a | {"trade_id":1,"note":"a"} | error: no field note.x
+          where:note = a, lots = 1 | {"note":"b"} {"lots":null} {"trade_id":1,"note":"a","lots":1} | 1,,,a,,,1
+          map:* = after | {"after":{"trade_id":1,"amount":"2093"},"op":"c"} | error: in Base64
+          map:* = after | {"op":"c","after":{"trade_id":"+123"}} | error: in Base64
+          map:* = payload.after | {"schema":null,"payload":{"after":{"trade_id":1,"amount":"1e10"},"op":"c"}} | error: in Base64
+          unknown_fields:skip | {"trade_id":1,"amount":"2093","__deleted":"false"} | error: in Base64
+          map:* = after;decimal_strings:true | {"after":{"trade_id":1,"amount":"2093"},"op":"c"} | 1,2093.00
+          map:* = after | {"after":{"trade_id":1234,"amount":"2.50","note":"2093"},"op":"c"} | 1234,2.50,,2093
+          map:amount = after | {"trade_id":1,"after":"2093","op":"c"} | 1,2093.00
           map:id = trade_id | {} | error: column "id", which the table lacks
           map:trade_id | {} | error: map lists COLUMN = FIELD
           map:note = $topic | {} | error: $topic is none of
@@ -237,7 +255,7 @@ class MessageFormatsTest {
   }
 
   @Test
-  void aDecimalInBase64IsKnownWithoutItsSchema() throws Exception {
+  void aDecimalInBase64IsKnownWithoutSchemaOrEnvelope() throws Exception {
     String row = read("", "", "{\"trade_id\":1,\"amount\":\"2093\"}".getBytes(UTF_8));
     KnownBug.shows("the row", () -> assertThat(row).as("the row").isEqualTo("1,-24044.89"));
   }
@@ -441,7 +459,7 @@ class MessageFormatsTest {
 
   private static String readFix(String message) {
     return read(
-        "format:fix;where:35 = 8;map:trade_id = 17, amount = 381, at = 60, note = 96, day = 75",
+        "format:fix;where:35 = 8;map:trade_id = 17, amount = 381?, at = 60?, note = 96?, day = 75?",
         "",
         message.getBytes(UTF_8));
   }

@@ -73,6 +73,26 @@ class MappedFilesTest {
   }
 
   @Test
+  void aFieldThatNoRowHasIsRefusedUnlessItIsOptional() throws Exception {
+    Path file = file("{\"beat\":1}\n{\"op\":\"c\",\"n\":\"T\"}\n");
+    assertThat(DryRuns.rows(TRADES, "--map id=n --map amount=fee? --where op=c", file)).hasSize(1);
+    assertThat(DryRuns.rows(TRADES, "--map id=n --where po?=c", file)).isEmpty();
+    assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map id=n --where po=c", file))
+        .hasMessageContaining("no row has the field po");
+  }
+
+  @Test
+  void debeziumsDecimalsThatMayBeBase64AreRefused() throws Exception {
+    Path file = file("{\"after\":{\"id\":\"T\",\"amount\":\"2093\"},\"op\":\"c\"}\n");
+    assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map *=after", file))
+        .hasMessageContaining("Base64");
+    assertThat(DryRuns.rows(TRADES, "--map *=after --decimal-strings", file))
+        .singleElement()
+        .asString()
+        .startsWith("T|2093");
+  }
+
+  @Test
   void checkedRowsAreKeptWholeWithTheirLinesOrNotAtAll() throws Exception {
     Reading reading = DryRuns.reading("");
     String padding = "x".repeat(300);

@@ -277,6 +277,7 @@ public record Subscription(
     // Only one that 0.5.0 or an earlier release made lacks the option, and it keeps their rules.
     if (given.putIfAbsent(ROUND, "true") == null && !given.containsKey("map")) {
       given.putIfAbsent("unknown_fields", "reject");
+      given.putIfAbsent("decimal_strings", "true");
     }
     return Mapping.of(given);
   }
