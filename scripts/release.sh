@@ -16,5 +16,6 @@ cp server/target/winnow-server.jar server/target/lib/*.jar "$out/lib"
 for jar in lab/target/winnow-lab.jar lab/target/lib/*.jar; do
   [ -e "$out/lib/$(basename "$jar")" ] || cp "$jar" "$out/lab"
 done
+scripts/licences.sh "$PWD/$out/licences"
 tar -C target -czf "$out.tar.gz" "$name"
 echo "$out.tar.gz"
