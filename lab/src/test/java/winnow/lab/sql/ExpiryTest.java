@@ -116,6 +116,36 @@ class ExpiryTest {
   }
 
   @Test
+void anExpiredVersionStillSupersedesAndViewsFollowTheirQueries() throws Exception {
+String[] settings = {"extent.rows=100", "expiry.graceMillis=0"};
+String events = "INSERT INTO t SELECT g, %d, %1$d FROM generate_series(%d, %d) g";
+start(settings);
+execute(db, "CREATE TABLE t (id int, v int, amount int, PRIMARY KEY (id, v)) WITH (version_column = v)");
+execute(db, "CREATE MATERIALIZED VIEW every AS SELECT amount, count(*) FROM t GROUP BY 1");
+execute(db, "CREATE MATERIALIZED VIEW newest AS SELECT amount, count(*) FROM latest.t GROUP BY 1");
+execute(db, events.formatted(2, 1, 100));
+execute(db, events.formatted(2, 101, 150));
+cut = number(db, "SELECT watermark()");
+execute(db, events.formatted(3, 141, 200));
+assertThat(rows(db, "TABLE newest")).containsOnly("2|140", "3|60");
+assertThat(rows(db, "TABLE every")).containsOnly("2|150", "3|60");
+
+execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+assertThat(rows(db, "TABLE newest")).containsExactly("3|60");
+awaitStubs(1);
+execute(db, events.formatted(1, 1, 10));
+execute(db, events.formatted(4, 91, 145));
+for (int life = 0; life < 2; life++) {
+assertThat(rows(db, "TABLE every")).containsOnly("1|10", "3|60", "4|55");
+assertThat(rows(db, "TABLE newest")).containsOnly("3|55", "4|55");
+assertThat(rows(db, "SELECT count(*), min(id) FROM latest.t")).containsExactly("110|91");
+assertThat(rows(db, "SELECT id FROM latest.t WHERE id IN (5, 50, 95)")).containsExactly("95");
+assertThat(rows(db, "SELECT id FROM latest.t WHERE id = 5")).isEmpty();
+stop();
+Folders.delete(folder.resolve("node-0/keys"));
+start(settings);}}
+
+@Test
   void earlierReadsAreWholeUntilTheRowsAreFreedAndThenRefused() throws Exception {
     fill("extent.rows=400", "expiry.graceMillis=3000");
     try (Connection block = node.connect(0);

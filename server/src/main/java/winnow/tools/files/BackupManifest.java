@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Presence;
 import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.PartChunk;
 import winnow.door.session.backup.SavedStamps;
@@ -39,7 +42,7 @@ public record BackupManifest(
       new Envelope<>("backup", 3, BackupManifest.class);
 
   /** A table as it was at the last watermark at which it was saved. */
-  public record Dropped(Table table, long watermark) {}
+  public record Dropped(Table table, long watermark, @Nullable ClosedPeriod closed) {}
 
   /**
    * All of a table's rows numbered in {@code [from, to)}, with its first {@code columns}.
@@ -94,9 +97,10 @@ public record BackupManifest(
   /** This backup once every row below a later cut's watermark is in its parts. */
   BackupManifest finished(BackupCut later, List<Times> allTimes) {
     List<Dropped> gone = new ArrayList<>(dropped);
-    for (Table table : cut == null ? List.<Table>of() : cut.tables()) {
+    Catalog earlier = cut == null ? LedgerState.EMPTY.catalog() : cut.catalog();
+    for (Table table : earlier.tables().values()) {
       if (later.tables().stream().noneMatch(living -> living.id() == table.id())) {
-        gone.add(new Dropped(table, watermark()));
+        gone.add(new Dropped(table, watermark(), earlier.closedOf(table.id())));
       }
     }
     return new BackupManifest(cluster, later, gone, parts, allTimes);

@@ -6,11 +6,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Presence;
 import winnow.base.row.Table;
 import winnow.base.wire.OldFormat;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.door.session.backup.BackupCut;
 
 /**
@@ -26,7 +29,8 @@ record BackupTable(
     long watermark,
     boolean hasNumbers,
     List<Stored> files,
-    List<Stored> expired) {
+    List<Stored> expired,
+    ClosedPeriod closed) {
   private static final String OLD_FILE = "manifest";
   private static final OldFormat<Version1> OLD_FORMAT =
       new OldFormat<>("backup", 1, Version1.class);
@@ -49,17 +53,28 @@ record BackupTable(
     List<BackupTable> all = new ArrayList<>();
     BackupCut cut = manifest == null ? null : manifest.cut();
     if (manifest != null && cut != null) {
-      cut.tables().forEach(table -> all.add(of(manifest, table, false, cut.watermark())));
-      manifest
-          .dropped()
-          .forEach(gone -> all.add(of(manifest, gone.table(), true, gone.watermark())));
+      Catalog catalog = cut.catalog();
+      for (Table table : cut.tables()) {
+        all.add(of(manifest, table, false, cut.watermark(), catalog.closedOf(table.id())));
+      }
+      for (BackupManifest.Dropped gone : manifest.dropped()) {
+        ClosedPeriod closed = Objects.requireNonNullElse(gone.closed(), ClosedPeriod.NONE);
+        all.add(of(manifest, gone.table(), true, gone.watermark(), closed));
+      }
     }
     if (old != null) {
       for (Saved1 saved : old.tables) {
         if (all.stream().noneMatch(newer -> newer.table.id() == saved.table.id())) {
           boolean dropped = saved.dropped || cut != null;
           all.add(
-              new BackupTable(saved.table, dropped, old.watermark, false, saved.files, List.of()));
+              new BackupTable(
+                  saved.table,
+                  dropped,
+                  old.watermark,
+                  false,
+                  saved.files,
+                  List.of(),
+                  ClosedPeriod.NONE));
         }
       }
     }
@@ -67,14 +82,15 @@ record BackupTable(
     return all;
   }
 
-  private static BackupTable of(BackupManifest manifest, Table table, boolean dropped, long at) {
+  private static BackupTable of(
+      BackupManifest manifest, Table table, boolean dropped, long at, ClosedPeriod closed) {
     List<Stored> files = new ArrayList<>();
     List<Stored> expired = new ArrayList<>();
     for (BackupManifest.Part p : manifest.partsOf(table, at)) {
       (p.keysOnly() ? expired : files)
           .add(new Stored(p.file(), p.columns(), p.rows(), p.winners(), p.sha256()));
     }
-    return new BackupTable(table, dropped, at, true, files, expired);
+    return new BackupTable(table, dropped, at, true, files, expired, closed);
   }
 
   long rows() {
