@@ -116,36 +116,41 @@ class ExpiryTest {
   }
 
   @Test
-void anExpiredVersionStillSupersedesAndViewsFollowTheirQueries() throws Exception {
-String[] settings = {"extent.rows=100", "expiry.graceMillis=0"};
-String events = "INSERT INTO t SELECT g, %d, %1$d FROM generate_series(%d, %d) g";
-start(settings);
-execute(db, "CREATE TABLE t (id int, v int, amount int, PRIMARY KEY (id, v)) WITH (version_column = v)");
-execute(db, "CREATE MATERIALIZED VIEW every AS SELECT amount, count(*) FROM t GROUP BY 1");
-execute(db, "CREATE MATERIALIZED VIEW newest AS SELECT amount, count(*) FROM latest.t GROUP BY 1");
-execute(db, events.formatted(2, 1, 100));
-execute(db, events.formatted(2, 101, 150));
-cut = number(db, "SELECT watermark()");
-execute(db, events.formatted(3, 141, 200));
-assertThat(rows(db, "TABLE newest")).containsOnly("2|140", "3|60");
-assertThat(rows(db, "TABLE every")).containsOnly("2|150", "3|60");
+  void anExpiredVersionStillSupersedesAndViewsFollowTheirQueries() throws Exception {
+    String[] settings = {"extent.rows=100", "expiry.graceMillis=0"};
+    String events = "INSERT INTO t SELECT g, %d, %1$d FROM generate_series(%d, %d) g";
+    start(settings);
+    execute(
+        db,
+        "CREATE TABLE t (id int, v int, amount int, PRIMARY KEY (id, v)) WITH (version_column = v)");
+    execute(db, "CREATE MATERIALIZED VIEW every AS SELECT amount, count(*) FROM t GROUP BY 1");
+    execute(
+        db, "CREATE MATERIALIZED VIEW newest AS SELECT amount, count(*) FROM latest.t GROUP BY 1");
+    execute(db, events.formatted(2, 1, 100));
+    execute(db, events.formatted(2, 101, 150));
+    cut = number(db, "SELECT watermark()");
+    execute(db, events.formatted(3, 141, 200));
+    assertThat(rows(db, "TABLE newest")).containsOnly("2|140", "3|60");
+    assertThat(rows(db, "TABLE every")).containsOnly("2|150", "3|60");
 
-execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
-assertThat(rows(db, "TABLE newest")).containsExactly("3|60");
-awaitStubs(1);
-execute(db, events.formatted(1, 1, 10));
-execute(db, events.formatted(4, 91, 145));
-for (int life = 0; life < 2; life++) {
-assertThat(rows(db, "TABLE every")).containsOnly("1|10", "3|60", "4|55");
-assertThat(rows(db, "TABLE newest")).containsOnly("3|55", "4|55");
-assertThat(rows(db, "SELECT count(*), min(id) FROM latest.t")).containsExactly("110|91");
-assertThat(rows(db, "SELECT id FROM latest.t WHERE id IN (5, 50, 95)")).containsExactly("95");
-assertThat(rows(db, "SELECT id FROM latest.t WHERE id = 5")).isEmpty();
-stop();
-Folders.delete(folder.resolve("node-0/keys"));
-start(settings);}}
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    assertThat(rows(db, "TABLE newest")).containsExactly("3|60");
+    awaitStubs(1);
+    execute(db, events.formatted(1, 1, 10));
+    execute(db, events.formatted(4, 91, 145));
+    for (int life = 0; life < 2; life++) {
+      assertThat(rows(db, "TABLE every")).containsOnly("1|10", "3|60", "4|55");
+      assertThat(rows(db, "TABLE newest")).containsOnly("3|55", "4|55");
+      assertThat(rows(db, "SELECT count(*), min(id) FROM latest.t")).containsExactly("110|91");
+      assertThat(rows(db, "SELECT id FROM latest.t WHERE id IN (5, 50, 95)")).containsExactly("95");
+      assertThat(rows(db, "SELECT id FROM latest.t WHERE id = 5")).isEmpty();
+      stop();
+      Folders.delete(folder.resolve("node-0/keys"));
+      start(settings);
+    }
+  }
 
-@Test
+  @Test
   void earlierReadsAreWholeUntilTheRowsAreFreedAndThenRefused() throws Exception {
     fill("extent.rows=400", "expiry.graceMillis=3000");
     try (Connection block = node.connect(0);
@@ -164,6 +169,29 @@ start(settings);}}
       refused(EXPIRED, past, "SELECT amount FROM t WHERE id = 7");
       refused(EXPIRED, block, "FETCH ALL FROM unread");
       assertThat(number(past, "SELECT count(*) FROM t WHERE _seq >= " + cut)).isEqualTo(newer);
+    }
+  }
+
+  @Test
+  void aHalfReadCursorEndsWholeOrWithARefusal() throws Exception {
+    start("extent.rows=20000", "expiry.graceMillis=0");
+    execute(db, "CREATE TABLE t (id bigint PRIMARY KEY, note text)");
+    for (int from = 0; from < 400_000; from += 20_000) {
+      execute(
+          db,
+          "INSERT INTO t SELECT g, repeat(md5(g::text), 4) FROM generate_series(%d, %d) g"
+              .formatted(from, from + 19_999));
+    }
+    try (Connection reader = node.connect(0)) {
+      execute(reader, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM t");
+      assertThat(rows(reader, "FETCH 10 FROM c")).hasSize(10);
+      execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+      awaitStubs(20);
+      try {
+        assertThat(rows(reader, "FETCH ALL FROM c")).hasSize(399_990);
+      } catch (SQLException refusal) {
+        assertThat(refusal.getSQLState()).isEqualTo(EXPIRED);
+      }
     }
   }
 

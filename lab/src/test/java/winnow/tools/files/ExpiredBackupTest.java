@@ -96,34 +96,48 @@ class ExpiredBackupTest {
   }
 
   @Test
-void aClosedTableWhoseStubsAreGoneIsSavedRestoredAndVerified() throws Exception {
-Path backup = dir.resolve("backup");
-String day = "INSERT INTO %s SELECT %d, g, 1 FROM generate_series(%d, %d) g";
-try (EmbeddedNode old = EmbeddedNode.start(dir.resolve("old"), "extent.rows=100", "expiry.graceMillis=0"); Connection db = old.connect(0)) {
-execute(db, "CREATE TABLE t (day int, id int, v int, PRIMARY KEY (day, id, v)) WITH (version_column = v)");
-execute(db, day.formatted("t", 1, 1, 100));
-// These losers share a segment with the next day, and so outlast their winners.
-execute(db, day.formatted("t", 1, 1, 50));
-execute(db, day.formatted("t", 2, 1, 50));
-execute(db, "ALTER TABLE t CLOSE day BEFORE 2");
-execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
-execute(db, day.formatted("t", 2, 41, 70));
-while (number(db, "SELECT forgotten_rows FROM sys.tables") < 100) {Pause.millis(100);}
-assertThat(run(old, "verify")).contains("all verdicts agree");
-assertThat(run(old, "backup", backup)).contains("200 rows of t expired before");}
+  void aClosedTableWhoseStubsAreGoneIsSavedRestoredAndVerified() throws Exception {
+    Path backup = dir.resolve("backup");
+    String day = "INSERT INTO %s SELECT %d, g, 1 FROM generate_series(%d, %d) g";
+    try (EmbeddedNode old =
+            EmbeddedNode.start(dir.resolve("old"), "extent.rows=100", "expiry.graceMillis=0");
+        Connection db = old.connect(0)) {
+      execute(
+          db,
+          "CREATE TABLE t (day int, id int, v int, PRIMARY KEY (day, id, v)) WITH (version_column = v)");
+      execute(db, day.formatted("t", 1, 1, 100));
+      // These losers share a segment with the next day, and so outlast their winners.
+      execute(db, day.formatted("t", 1, 1, 50));
+      execute(db, day.formatted("t", 2, 1, 50));
+      execute(db, "ALTER TABLE t CLOSE day BEFORE 2");
+      execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+      execute(db, day.formatted("t", 2, 41, 70));
+      while (number(db, "SELECT forgotten_rows FROM sys.tables") < 100) {
+        Pause.millis(100);
+      }
+      assertThat(run(old, "verify")).contains("all verdicts agree");
+      assertThat(run(old, "backup", backup)).contains("200 rows of t expired before");
+    }
 
-try (EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh")); Connection db = fresh.connect(0)) {
-run(fresh, "restore", backup);
-run(fresh, "restore", backup, "--table", "t", "--as", "saved");
-assertThat(rows(db, "SELECT raw_rows, winners FROM sys.tables")).containsExactly("30|20", "30|20");
-for (String table : List.of("t", "saved")) {
-assertThatThrownBy(() -> execute(db, day.formatted(table, 1, 1, 1))).hasMessageContaining("closed before 2");
-execute(db, day.formatted(table, 2, 1, 71));
-assertThat(rows(db, "SELECT count(*), min(id) FROM latest." + table)).containsExactly("21|51");}
-run(fresh, "verify");
-run(fresh, "backup", dir.resolve("second"));}}
+    try (EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh"));
+        Connection db = fresh.connect(0)) {
+      run(fresh, "restore", backup);
+      run(fresh, "restore", backup, "--table", "t", "--as", "saved");
+      assertThat(rows(db, "SELECT raw_rows, winners FROM sys.tables"))
+          .containsExactly("30|20", "30|20");
+      for (String table : List.of("t", "saved")) {
+        assertThatThrownBy(() -> execute(db, day.formatted(table, 1, 1, 1)))
+            .hasMessageContaining("closed before 2");
+        execute(db, day.formatted(table, 2, 1, 71));
+        assertThat(rows(db, "SELECT count(*), min(id) FROM latest." + table))
+            .containsExactly("21|51");
+      }
+      run(fresh, "verify");
+      run(fresh, "backup", dir.resolve("second"));
+    }
+  }
 
-private static void insert(Connection db, String table, int first, int last, int copy)
+  private static void insert(Connection db, String table, int first, int last, int copy)
       throws SQLException {
     execute(
         db,

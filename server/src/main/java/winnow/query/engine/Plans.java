@@ -71,8 +71,15 @@ final class Plans {
     };
   }
 
+  static double tableRows(Plan.Scan scan, LedgerState state) {
+    long table = scan.table().id();
+    long expired = state.catalog().floorOf(table).expired().rows();
+    return tableRows(table, state) + (double) (scan.mode() == Plan.Mode.KEYS ? expired : 0);
+  }
+
   static double tableRows(long table, LedgerState state) {
-    return state.extents().sumsOf(table).rows()
+    return (double)
+            (state.extents().everOf(table).rows() - state.catalog().floorOf(table).expired().rows())
         + state.extents().unfrozen().values().stream()
             .filter(extent -> extent.table() == table)
             .mapToDouble(Extent::rows)

@@ -74,7 +74,7 @@ final class SmallSideChoice {
         && !Typing.isVolatile(scan.filter())
         && KeySearch.keysOf(scan) == null) {
       Plan.Scan own = withOwnFilter(scan);
-      double rows = Plans.tableRows(scan.table().id(), query.state());
+      double rows = Plans.tableRows(scan, query.state());
       if (rows > RowEstimate.FEW_ROWS && !own.filter().equals(Expr.Literal.TRUE)) {
         sampled.put(own, Math.clamp((double) query.estimate(own).rows() / rows, LEAST_SAMPLED, 1));
       }
@@ -114,7 +114,7 @@ final class SmallSideChoice {
   }
 
   private Guess scanned(Plan.Scan scan) {
-    Guess table = Guess.of(Plans.tableRows(scan.table().id(), query.state()));
+    Guess table = Guess.of(Plans.tableRows(scan, query.state()));
     int keys = keyCounts.computeIfAbsent(scan, SmallSideChoice::keysOf);
     if (keys >= 0) {
       return table.atMost(Math.max(1, keys));

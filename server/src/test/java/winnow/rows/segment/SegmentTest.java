@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -351,6 +352,40 @@ class SegmentTest {
     }
     for (int length = 0; length < good.length; length += 13) {
       assertRefused(Arrays.copyOf(good, length), batch);
+    }
+  }
+
+  @Test
+  void aStubHasOnlyItsKeyAndEveryFlippedByteOfItIsFound() {
+    Batch batch =
+        Batch.of(longs(90, row -> (long) row), texts(90, _ -> hex(64)), texts(90, _ -> hex(6)));
+    try (Segment segment = write(batch, RoaringBitmap.bitmapOf(3, 4));
+        DiskFile stub = disk.create("stub")) {
+      segment.writeStub(List.of(2, 0), stub);
+    }
+    byte[] good = disk.readAll("stub");
+    assertThat(good).hasSizeLessThan(90 * 32);
+    try (Segment stub = Segment.open(disk.open("stub"))) {
+      stub.verify();
+      assertSame(stub.read(new int[] {0, 2}, 0, 90), Batch.of(batch.column(0), batch.column(2)));
+      assertThatThrownBy(() -> stub.read(new int[] {1}, 0, 90)).hasMessageContaining("expired");
+    }
+    try (DiskFile file = disk.open("stub")) {
+      ThrowingCallable check =
+          () -> {
+            try (Segment stub = Segment.open(disk.open("stub"))) {
+              stub.verify();
+            }
+          };
+      for (int at = 0; at < good.length; at++) {
+        file.write(at, new byte[] {(byte) (good[at] ^ (1 << random.nextInt(8)))}, 0, 1);
+        assertThatThrownBy(check).matches(SegmentTest::isDamage);
+        file.write(at, good, at, 1);
+      }
+      for (int length = good.length - 1; length >= 0; length--) {
+        file.truncate(length);
+        assertThatThrownBy(check).matches(SegmentTest::isDamage);
+      }
     }
   }
 
