@@ -270,7 +270,8 @@ class ExpiryTest {
     for (String time : List.of("90", "'0 days'", "'-1 day'", "'1 mon -40 days'", "'9999 years'")) {
       refused("22023", db, "ALTER TABLE t SET (retention = " + time + ")");
     }
-    execute(db, "BEGIN; ALTER TABLE t EXPIRE BEFORE " + cut + "; ROLLBACK");
+    refused("42601", db, "ALTER TABLE t EXPIRE BEFORE '2026-01-01 17:00'::date");
+execute(db, "BEGIN; ALTER TABLE t EXPIRE BEFORE " + cut + "; ROLLBACK");
     execute(db, "CREATE ROLE clerk IN ROLE feed");
     try (Connection clerk = DriverManager.getConnection(db.getMetaData().getURL(), "clerk", "")) {
       refused("42501", clerk, "ALTER TABLE t EXPIRE BEFORE " + cut);

@@ -358,7 +358,10 @@ class SegmentTest {
   @Test
   void aStubHasOnlyItsKeyAndEveryFlippedByteOfItIsFound() {
     Batch batch =
-        Batch.of(longs(90, row -> (long) row), texts(90, _ -> hex(64)), texts(90, _ -> hex(6)));
+        Batch.of(
+            longs(90, row -> (long) row),
+            texts(90, _ -> hex(32) + hex(32)),
+            texts(90, _ -> hex(6)));
     try (Segment segment = write(batch, RoaringBitmap.bitmapOf(3, 4));
         DiskFile stub = disk.create("stub")) {
       segment.writeStub(List.of(2, 0), stub);

@@ -274,8 +274,13 @@ final class RelationGrammar {
   private String cutOff() {
     boolean quoted = in.peek().sort() == Sort.STRING;
     String value = in.value();
-    // Drivers that put values into the text write a time so.
-    in.require(!quoted || !in.accept("::") || in.acceptAny("timestamptz", "timestamp", "date"));
+    // Drivers that put values into the text write a time so. No cast may change it.
+    in.require(
+        !quoted
+            || !in.accept("::")
+            || in.accept("timestamptz")
+            || (value.matches("[-0-9]+") && in.accept("date"))
+            || (value.matches("[-0-9]+([ T][:.0-9]+)?") && in.accept("timestamp")));
     return value;
   }
 
