@@ -271,7 +271,7 @@ class ExpiryTest {
       refused("22023", db, "ALTER TABLE t SET (retention = " + time + ")");
     }
     refused("42601", db, "ALTER TABLE t EXPIRE BEFORE '2026-01-01 17:00'::date");
-execute(db, "BEGIN; ALTER TABLE t EXPIRE BEFORE " + cut + "; ROLLBACK");
+    execute(db, "BEGIN; ALTER TABLE t EXPIRE BEFORE " + cut + "; ROLLBACK");
     execute(db, "CREATE ROLE clerk IN ROLE feed");
     try (Connection clerk = DriverManager.getConnection(db.getMetaData().getURL(), "clerk", "")) {
       refused("42501", clerk, "ALTER TABLE t EXPIRE BEFORE " + cut);
