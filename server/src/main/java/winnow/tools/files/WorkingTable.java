@@ -15,6 +15,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.tools.files.BackupTable.Stored;
 
 /**
@@ -117,8 +118,17 @@ final class WorkingTable {
               .formatted(name, found, expected),
           "Drop it, and restore again.");
     }
+    close(open, saved.closed());
     Client.execute(open, BackupCalls.of("restore_note", name, origin));
     rename(open, name, finalName);
+  }
+
+  private void close(Connection open, ClosedPeriod closed) throws SQLException {
+    if (!closed.equals(ClosedPeriod.NONE)) {
+      String column = Identifiers.quote(saved.table().fields().get(closed.column()).name());
+      String bound = Client.literal(closed.text(saved.table(), closed.bound()));
+      Client.execute(open, "ALTER TABLE %s CLOSE %s BEFORE %s".formatted(name, column, bound));
+    }
   }
 
   /** Finds or makes the table, shuts earlier tries out of it, and counts its rows. */
