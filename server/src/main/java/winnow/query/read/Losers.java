@@ -104,11 +104,27 @@ final class Losers {
         count = all.contains(rows.offsets()[i]) ? append(count, rows.offsets()[i]) : count;
       }
     } else {
-      long[] marks = all.marks(rows.first(), rows.end());
-      for (long word : marks) {
-        count += Long.bitCount(word);
+      int base = rows.first() & -Long.SIZE;
+      count = listMarked(rows, all.marks(base, rows.first(), rows.end()), base);
+    }
+    return count;
+  }
+
+  private int listMarked(Selection rows, long[] marks, int base) {
+    int marked = 0;
+    for (long word : marks) {
+      marked += Long.bitCount(word);
+    }
+    if (marked <= rows.count()) {
+      listed = RowMarks.places(marks, base, marked);
+      return marked;
+    }
+    int count = 0;
+    int[] offsets = rows.offsets();
+    for (int i = 0; i < rows.count(); i++) {
+      if ((marks[(offsets[i] - base) >>> 6] & (1L << offsets[i])) != 0) {
+        count = append(count, offsets[i]);
       }
-      listed = RowMarks.places(marks, rows.first(), count);
     }
     return count;
   }

@@ -78,8 +78,7 @@ final class OutdatedTotals {
 
   /** Making sums costs more than a scan, so none in use are dropped for others. */
   private boolean hasRoomFor(Totals totals, int measures, OutdatedRows rows) {
-    long outdated =
-        rows.superseded().shared().getLongCardinality() + rows.cancels().getLongCardinality();
+    long outdated = rows.superseded().shared().size() + rows.cancels().getLongCardinality();
     long bytes =
         ENTRY_BYTES
             + Math.min(totals.groups(), outdated)
@@ -101,6 +100,6 @@ final class OutdatedTotals {
     changed.andNot(rows.cancels());
     totals.omit(sums.omission, measures, changed, rows.superseded()::contains);
     sums.counted = rows.superseded();
-    sums.bytes = sums.omission.heapBytes() + rows.superseded().shared().getLongSizeInBytes();
+    sums.bytes = sums.omission.heapBytes() + rows.superseded().shared().heapBytes();
   }
 }

@@ -8,22 +8,21 @@ import org.roaringbitmap.RoaringBitmap;
  *
  * @param cancels the extent's, which all its sets share
  */
-record SupersededSet(long watermark, RoaringBitmap shared, RoaringBitmap flipped, Cancels cancels) {
+record SupersededSet(long watermark, OffsetSet shared, RoaringBitmap flipped, Cancels cancels) {
   private static final int FEW_FLIPPED = 256;
   private static final int SHARED_PER_FLIPPED = 32;
 
   static SupersededSet empty(long watermark) {
-    return new SupersededSet(watermark, new RoaringBitmap(), new RoaringBitmap(), new Cancels());
+    return new SupersededSet(watermark, OffsetSet.EMPTY, new RoaringBitmap(), new Cancels());
   }
 
   /** The set at an earlier or later watermark, given the rows that were superseded in between. */
   SupersededSet at(long other, RoaringBitmap between) {
     RoaringBitmap changed = between.isEmpty() ? flipped : RoaringBitmap.xor(flipped, between);
-    if (changed.getCardinality() <= FEW_FLIPPED + shared.getCardinality() / SHARED_PER_FLIPPED) {
+    if (changed.getCardinality() <= FEW_FLIPPED + shared.size() / SHARED_PER_FLIPPED) {
       return new SupersededSet(other, shared, changed, cancels);
     }
-    RoaringBitmap all = RoaringBitmap.xor(shared, changed);
-    all.trim();
+    OffsetSet all = new OffsetSet(RoaringBitmap.xor(shared.asBitmap(), changed));
     return new SupersededSet(other, all, new RoaringBitmap(), cancels);
   }
 
@@ -35,8 +34,8 @@ record SupersededSet(long watermark, RoaringBitmap shared, RoaringBitmap flipped
   RoaringBitmap differences(SupersededSet other) {
     RoaringBitmap rows = RoaringBitmap.xor(flipped, other.flipped);
     if (!sharesWith(other)) {
-      rows.xor(shared);
-      rows.xor(other.shared);
+      rows.xor(shared.asBitmap());
+      rows.xor(other.shared.asBitmap());
     }
     return rows;
   }
@@ -47,6 +46,6 @@ record SupersededSet(long watermark, RoaringBitmap shared, RoaringBitmap flipped
   }
 
   long heapBytes() {
-    return shared.getLongSizeInBytes() + flipped.getLongSizeInBytes();
+    return shared.heapBytes() + flipped.getLongSizeInBytes();
   }
 }
