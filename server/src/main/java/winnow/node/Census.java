@@ -34,8 +34,8 @@ public final class Census {
   public record Stock(
       boolean canVote, @Nullable Integer lackedExtents, int lackedRanges, List<Long> lostTables) {
     /** Whether a node that has started is ready for its share of the work. */
-    boolean hasCaughtUp() {
-      return canVote && lackedExtents != null && lackedRanges == 0;
+    boolean hasCaughtUp(boolean isVoter) {
+      return (canVote || !isVoter) && lackedExtents != null && lackedRanges == 0;
     }
   }
 

@@ -47,13 +47,14 @@ final class RestartMark {
 
   private void look() {
     if (!stopping && step.isDone() && ledger.state().cluster().isRestarting(ledger.self())) {
+      boolean votes = ledger.state().cluster().voters().contains(ledger.self());
       boolean overdue = host.nowMillis() - startMillis > CATCH_UP_MILLIS;
       step =
           stock
               .get()
               .thenCompose(
                   own ->
-                      overdue || own.hasCaughtUp()
+                      overdue || own.hasCaughtUp(votes)
                           ? propose(false)
                           : CompletableFuture.completedFuture(0L));
     }
