@@ -1,6 +1,7 @@
 package winnow.lab.bench;
 
-import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -9,10 +10,9 @@ import winnow.lab.cluster.Latency;
 /** How long calls take during a rolling restart, if their own node does not send them away. */
 final class Bystanders {
   private static final long NOTABLE_NANOS = 200_000_000;
-  private static final int MOST_SECONDS_NAMED = 12;
 
   private final Map<String, Latency> byKind = new ConcurrentSkipListMap<>();
-  private final Map<Instant, Long> slowSeconds = new ConcurrentSkipListMap<>();
+  private final Map<String, Map<LocalTime, Long>> slowSeconds = new ConcurrentSkipListMap<>();
   private volatile boolean watching;
 
   void begin() {
@@ -23,7 +23,12 @@ final class Bystanders {
     if (watching) {
       byKind.computeIfAbsent(kind, _ -> new Latency()).record(nanos, 1);
       if (nanos > NOTABLE_NANOS) {
-        slowSeconds.merge(Instant.now().truncatedTo(ChronoUnit.SECONDS), nanos, Math::max);
+        slowSeconds
+            .computeIfAbsent(kind, _ -> new ConcurrentSkipListMap<>())
+            .merge(
+                LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS),
+                nanos / 1_000_000,
+                Math::max);
       }
     }
   }
@@ -33,13 +38,7 @@ final class Bystanders {
     System.out.println("Calls through other nodes meanwhile:");
     byKind.forEach(
         (kind, waits) -> Figures.label("  " + kind).printf("%s (%d)%n", waits, waits.count()));
-    slowSeconds.entrySet().stream()
-        .sorted(Map.Entry.<Instant, Long>comparingByValue().reversed())
-        .limit(MOST_SECONDS_NAMED)
-        .sorted(Map.Entry.comparingByKey())
-        .forEach(
-            second ->
-                System.out.printf(
-                    "  %d ms at %s%n", second.getValue() / 1_000_000, second.getKey()));
+    slowSeconds.forEach(
+        (kind, seconds) -> System.out.println("  Over 200 ms, " + kind + ": " + seconds));
   }
 }

@@ -27,6 +27,7 @@ import winnow.cluster.overlay.Seating;
  */
 final class Reporter implements Reports {
   private static final long REPEAT_MILLIS = 100;
+  private static final long HAND_OVER_LOOK_MILLIS = 5;
   private static final int PACES_BEFORE_REPEAT = 4;
   private static final int MAX_DOUBLINGS = 2;
   private static final long GATHER_MILLIS = 15;
@@ -118,7 +119,7 @@ final class Reporter implements Reports {
     }
     if (!watching) {
       watching = true;
-      loop.after(REPEAT_MILLIS / 2, this::repeat);
+      lookLater();
     }
   }
 
@@ -160,8 +161,14 @@ final class Reporter implements Reports {
     }
     watching = !unsettled.isEmpty();
     if (watching) {
-      loop.after(REPEAT_MILLIS / 2, this::repeat);
+      lookLater();
     }
+  }
+
+  /** A leader that lags is about to hand over, and its heir has none of the reports. */
+  private void lookLater() {
+    boolean handsOver = ledger.state().cluster().lags(lastLeader);
+    loop.after(handsOver ? HAND_OVER_LOOK_MILLIS : REPEAT_MILLIS / 2, this::repeat);
   }
 
   /** On the overlay repeats grow rarer, since a slow round has every node make them at once. */

@@ -42,6 +42,9 @@ public final class MembershipManager {
   private static final long STUCK_MILLIS = 600;
   private static final long LEAVE_AGAIN_MILLIS = 5000;
 
+  /** Writers need the ledger to leave a stopping leader, and should not wait for both at once. */
+  private static final long SETTLE_MILLIS = 400;
+
   /** Stepping down names no heir, so a disk that is only as slow as the others must not do it. */
   private static final long STUCK_IN_CHANGE_MILLIS = 5000;
 
@@ -61,6 +64,7 @@ public final class MembershipManager {
   private long heldUpEntry = -1;
   private long heldUpSinceMillis;
   private int handOvers;
+  private boolean leaving;
   private boolean handingOver;
   private boolean reconfiguring;
 
@@ -145,11 +149,15 @@ public final class MembershipManager {
     if (cluster.isRetired(self) && handOver(cluster, voters.current())) {
       return;
     }
+    if (cluster.isRestarting(self) && !leaving) {
+      leaveAtMillis = now + SETTLE_MILLIS;
+    }
+    leaving = cluster.isRestarting(self);
     if (cluster.lags(self)
         && now >= leaveAtMillis
         && handOver(cluster, prompt(cluster, voters.current()))) {
       // Nothing is committed during a hand-over, so one that fails is not repeated at once.
-      leaveAtMillis = now + LEAVE_AGAIN_MILLIS;
+      leaveAtMillis = now + (leaving ? SETTLE_MILLIS : LEAVE_AGAIN_MILLIS);
       return;
     }
     if (!cluster.voters().equals(voters.current())) {
