@@ -15,6 +15,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [A restart note lets a bare majority serve](restart-note.md)
 - [The users' own certificates](own-certificates.md)
 - [Numbered fields, and a level for the cluster](numbered-fields.md)
+- [Rolling restarts, and a codec that keeps to the level](rolling-restarts.md)
 - [Quick cuts](quick-cuts.md)
 - [The catalog's identities and past](catalog-past.md)
 - [What the code assumes of its libraries, and which defaults were unsafe](checked-assumptions.md)
