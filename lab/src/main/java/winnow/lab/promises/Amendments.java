@@ -1,5 +1,6 @@
 package winnow.lab.promises;
 
+import org.jspecify.annotations.Nullable;
 import static winnow.lab.promises.Link.DONE;
 
 import java.sql.SQLException;
@@ -45,6 +46,7 @@ final class Amendments {
   private final long firstWatermark;
   private final AtomicInteger trades = new AtomicInteger(BUSY_TRADES);
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+private volatile @Nullable ViewReads views;
 
   /** Makes the table, whose name begins with the prefix. */
   Amendments(History history, Endpoints endpoints, String prefix) throws SQLException {
@@ -61,7 +63,13 @@ final class Amendments {
     }
   }
 
-  void start(Clients clients, SplittableRandom random) {
+  /** Makes materialized views, which half of all reads then ask for. */
+void addViews(ViewReads reads) throws SQLException {
+ try (Client client = new Client(endpoints, 0, Clients.TIMEOUT_SECONDS)) { client.execute(AmendedTrades.createViews(table)); }
+ views = reads;
+}
+
+void start(Clients clients, SplittableRandom random) {
     List<Step> steps =
         List.of(this::write, this::write, this::write, this::read, this::read, this::read);
     steps.forEach(
@@ -112,8 +120,8 @@ final class Amendments {
   private void read(Link link, SplittableRandom random) throws SQLException {
     long[] watermark = {0};
     String[] rows = {""};
-    AmendedTrades.Question question =
-        AmendedTrades.anyQuestion(table, random, () -> anyTrade(random));
+    ViewReads ofView = views != null && random.nextBoolean() ? views : null;
+AmendedTrades.Question question = ofView != null ? AmendedTrades.viewQuestion(table, random) : AmendedTrades.anyQuestion(table, random, () -> anyTrade(random));
     boolean past = random.nextInt(3) == 0;
     Link.Action read =
         () -> {
@@ -126,7 +134,8 @@ final class Amendments {
           link.run("BEGIN");
           rows[0] = link.answer(question.sql());
           watermark[0] = Sql.number(link.connection(), "SELECT watermark()");
-          link.run("COMMIT");
+          if (ofView != null) { ofView.sample(link.connection(), question.sql(), random); }
+link.run("COMMIT");
           return link.run("RESET winnow.as_of");
         };
     Probe probe = link.probe(question.sql(), Set.of(DONE), read);
