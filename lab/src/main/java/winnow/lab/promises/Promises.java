@@ -117,6 +117,9 @@ public final class Promises implements Callable<Integer> {
   @Option(names = "--moments", description = "Also reads with winnow.fresh, and as of times.")
   boolean moments;
 
+@Option(names = "--views", description = "Also makes and reads materialized views, with --amendments of latest rows too.")
+boolean views;
+
   @Option(
       names = "--expiry",
       description = "Also expires rows and closes days, while their keys are resent.")
@@ -165,6 +168,7 @@ public final class Promises implements Callable<Integer> {
   private @Nullable FileCommands commands;
   private @Nullable KafkaFeed kafka;
   private @Nullable Transfers transfers;
+private @Nullable ViewReads viewReads;
   private @Nullable ExpiringTable expiring;
   private @Nullable ClosingTable closing;
   private @Nullable Amendments amendments;
@@ -254,7 +258,8 @@ public final class Promises implements Callable<Integer> {
       amendments = new Amendments(history, endpoints, table);
       amendments.start(clients, more.split());
     }
-    return clients;
+    if (views) { viewReads = new ViewReads(endpoints, table); clients.addViewReads(viewReads, more.split()); if (amendments != null) { amendments.addViews(viewReads); } }
+return clients;
   }
 
   private void underOutsideFaults(Endpoints endpoints, Path dir, SplittableRandom random)
@@ -378,7 +383,8 @@ public final class Promises implements Callable<Integer> {
         amendments.finish(client, findings);
       }
       log("Checked %,d stored rows".formatted(stored.truth().size()));
-      truth = stored.truth();
+      if (viewReads != null) { log(viewReads.toString()); }
+truth = stored.truth();
       if (commands != null) {
         commands.finish(findings);
       }

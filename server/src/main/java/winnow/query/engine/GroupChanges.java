@@ -2,6 +2,8 @@ package winnow.query.engine;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import winnow.base.row.Batches;
 import winnow.base.row.WinnowException;
 import winnow.query.engine.kept.GroupMerge;
@@ -15,6 +17,8 @@ import winnow.query.read.ReadPlan;
 
 /** Computes from a table what the stored groups of an aggregate gained between two watermarks. */
 final class GroupChanges {
+  /** Each sequence number may supersede a row, whose place is held until it is read. */
+  private static final long NUMBERS_AT_ONCE = 1 << 19;
 
   private GroupChanges() {}
 
@@ -53,12 +57,25 @@ final class GroupChanges {
   /** What a fragment had made at a watermark of the rows that have since left {@code latest}. */
   private static Batches superseded(long from, Query query, Fragment states) {
     Fragment former = states.inMode(Plan.Mode.UNCANCELLED);
-    return query.remote(
-        former,
-        WinnowException.await(
+    LongFunction<CompletableFuture<ReadPlan>> find =
+        start ->
             query
                 .shared()
                 .reads()
-                .superseded(query.state(), states.scan().table().id(), from, query.watermark())));
+                .superseded(
+                    query.state(),
+                    states.scan().table().id(),
+                    from,
+                    start,
+                    Math.min(query.watermark(), start + NUMBERS_AT_ONCE));
+    // The key shards answer this while the holders read the new rows.
+    CompletableFuture<ReadPlan> first = find.apply(from);
+    return Streams.concat(
+        Math.toIntExact(Math.ceilDiv(query.watermark() - from, NUMBERS_AT_ONCE)),
+        part ->
+            query.remote(
+                former,
+                WinnowException.await(
+                    part == 0 ? first : find.apply(from + part * NUMBERS_AT_ONCE))));
   }
 }

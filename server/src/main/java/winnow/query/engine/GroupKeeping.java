@@ -88,7 +88,10 @@ final class GroupKeeping {
         });
   }
 
-  @Nullable KeptGroups find(String name) {
+  /** Has all that relies on what key shards said of superseded rows computed again. */
+void forgetLatest() { kept.values().stream().filter(groups -> groups.layout().subtracts()).forEach(groups -> groups.stack().drop()); }
+
+@Nullable KeptGroups find(String name) {
     return kept.get(name);
   }
 
@@ -112,25 +115,23 @@ final class GroupKeeping {
 
   private boolean tend() {
     LedgerState state = ledger.state();
-    Map<String, List<ViewLayouts.Entry>> named =
-        allViews().stream().collect(Collectors.groupingBy(view -> nameOf(view, state)));
+    Map<String, ViewLayouts.Entry> named = allViews().stream().collect(Collectors.toMap(view -> nameOf(view, state), view -> view));
     kept.forEach(
         (name, groups) -> {
-          if (!named.containsKey(name) || groups.stack().isDamaged()) {
+          if (!named.containsKey(name) || groups.stack().isDamaged() || groups.stack().isDropped()) {
             drop(name);
           }
         });
     changedMillis.keySet().retainAll(named.keySet());
-    named.forEach((name, alike) -> tend(name, alike, state.cluster()));
+    named.forEach((name, view) -> tend(name, view, state.cluster()));
     found.stream().filter(name -> !named.containsKey(name)).forEach(folder::deleteAll);
     found = Set.of();
     return true;
   }
 
-  /** The views store the same groups. */
-  private void tend(String name, List<ViewLayouts.Entry> alike, Cluster cluster) {
+  private void tend(String name, ViewLayouts.Entry view, Cluster cluster) {
     int self = ledger.self();
-    boolean isKeeper = alike.stream().anyMatch(view -> view.keepers().contains(self));
+    boolean isKeeper = view.keepers().contains(self);
     if (isKeeper == kept.containsKey(name)) {
       changedMillis.remove(name);
     } else if (!isKeeper) {
@@ -138,16 +139,15 @@ final class GroupKeeping {
         drop(name);
       }
     } else if (hasSettled(name)
-        || alike.stream()
-            .flatMap(view -> GroupKeepers.inLine(cluster, view.id()).limit(GroupKeepers.COPIES))
+        || GroupKeepers.inLine(cluster, view.id()).limit(GroupKeepers.COPIES)
             .anyMatch(node -> node == self)) {
-      keep(name, alike.getFirst().layout());
+      keep(name, view.layout());
     }
     KeptGroups groups =
-        found.contains(name) ? keep(name, alike.getFirst().layout()) : kept.get(name);
+        found.contains(name) ? keep(name, view.layout()) : kept.get(name);
     if (groups != null && isKeeper) {
       groups.tend(
-          alike.stream().anyMatch(view -> view.keepers().indexOf(self) == 0)
+          view.keepers().getFirst() == self
               ? STEP_MILLIS
               : STANDBY_STEP_MILLIS);
     }

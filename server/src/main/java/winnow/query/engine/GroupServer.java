@@ -1,5 +1,6 @@
 package winnow.query.engine;
 
+import winnow.verdict.shard.ForgetLatestGroups;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,8 @@ final class GroupServer {
         (_, _) ->
             KeeperWork.inBackground(() -> new GroupMessages.Measured(server.keeping.describe())));
     network.listen(GroupMessages.Close.class, loop, (_, close) -> server.close(close.read()));
-    loop.every(IDLE_MILLIS, server::closeIdle);
+    network.listen(ForgetLatestGroups.class, Thread::startVirtualThread, (_, _) -> server.keeping.forgetLatest());
+loop.every(IDLE_MILLIS, server::closeIdle);
     server.keeping.start(loop);
   }
 

@@ -115,11 +115,11 @@ public final class Reads {
   }
 
   /**
-   * The unexpired rows numbered below one watermark that were superseded from it up to a later one,
+   * The unexpired rows below one number that were superseded from a second up to a third,
    * which is at most the state's. There are no more of them than numbers in between.
    */
   public CompletableFuture<ReadPlan> superseded(
-      LedgerState state, long table, long from, long until) {
+      LedgerState state, long table, long below, long from, long until) {
     long floor = state.catalog().floorOf(table).at(until);
     LongStream.Builder seqs = LongStream.builder();
     LongStream.Builder extents = LongStream.builder();
@@ -127,7 +127,7 @@ public final class Reads {
     Consumer<Supersessions> take =
         part -> {
           for (int i = 0; i < part.size(); i++) {
-            if (floor <= part.seqs()[i] && part.seqs()[i] < from) {
+            if (floor <= part.seqs()[i] && part.seqs()[i] < below) {
               seqs.add(part.seqs()[i]);
               extents.add(part.extents()[i]);
               offsets.add(part.offsets()[i]);

@@ -160,7 +160,7 @@ final class Shard {
             .cluster()
             .members()
             .keySet()
-            .forEach(node -> context.network().send(node, new ForgetSupersessions()));
+            .forEach(node -> { context.network().send(node, new ForgetSupersessions()); context.network().send(node, new ForgetLatestGroups()); });
       }
     }
   }

@@ -39,8 +39,8 @@ public final class KeptLayout {
   private final List<Type> types;
   private final String digest;
 
-  /** The zone is that in which it is computed. */
-  public KeptLayout(KeptAggregate shown, String zone) {
+  /** The id is that of its view, and the zone that in which it is computed. */
+public KeptLayout(long id, KeptAggregate shown, String zone) {
     this.shown = shown;
     this.zone = shown.readsZone() ? ZoneId.of(zone).normalized().getId() : null;
     Set<Expr> keys = new LinkedHashSet<>();
@@ -66,7 +66,7 @@ public final class KeptLayout {
     // Another release may hash or compute otherwise, so it keeps its own.
     digest =
         Hashing.sha256()
-            .newHasher()
+            .newHasher().putLong(id)
             .putBytes(Codec.encode(KeptAggregate.class, stored))
             .putUnencodedChars(this.zone + " " + Release.OWN.name())
             .hash()

@@ -81,6 +81,6 @@ public final class ViewLayouts {
             _ -> 1);
     Plan plan =
         Planner.plan(schemas, "TABLE public." + Identifiers.quote(view.name()), List.of()).plan();
-    return new KeptLayout(KeptShapes.require(plan), Objects.requireNonNull(view.zone()));
+    return new KeptLayout(view.id(), KeptShapes.require(plan), Objects.requireNonNull(view.zone()));
   }
 }
