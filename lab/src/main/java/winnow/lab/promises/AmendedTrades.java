@@ -99,25 +99,37 @@ final class AmendedTrades {
   }
 
   static String createViews(String table) {
- return """
+    return """
         CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_sums AS
           SELECT account, id %% 500 AS lot, count(*) AS n, sum(amount) AS total FROM latest.%1$s GROUP BY 1, 2;
         CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_highest AS SELECT max(amount) AS highest FROM latest.%1$s WHERE id < 100"""
- .formatted(table);
-}
+        .formatted(table);
+  }
 
-static Question viewQuestion(String table, SplittableRandom random) {
- String totals = "SELECT coalesce(sum(n), 0), coalesce(sum(total), 0) FROM " + table + "_sums";
- int account = random.nextInt(ACCOUNTS);
- return switch (random.nextInt(3)) {
-  case 0 -> new Question(totals, model -> totals(model.latest()));
-  case 1 -> new Question(totals + " WHERE account = " + account, model -> totals(model.latest().filter(row -> row.account == account)));
-  default -> new Question("SELECT coalesce(highest, 0) FROM " + table + "_highest",
-     model -> String.valueOf(model.latest().filter(row -> row.id < 100).mapToLong(Row::amount).max().orElse(0)));
- };
-}
+  static Question viewQuestion(String table, SplittableRandom random) {
+    String totals = "SELECT coalesce(sum(n), 0), coalesce(sum(total), 0) FROM " + table + "_sums";
+    int account = random.nextInt(ACCOUNTS);
+    return switch (random.nextInt(3)) {
+      case 0 -> new Question(totals, model -> totals(model.latest()));
+      case 1 ->
+          new Question(
+              totals + " WHERE account = " + account,
+              model -> totals(model.latest().filter(row -> row.account == account)));
+      default ->
+          new Question(
+              "SELECT coalesce(highest, 0) FROM " + table + "_highest",
+              model ->
+                  String.valueOf(
+                      model
+                          .latest()
+                          .filter(row -> row.id < 100)
+                          .mapToLong(Row::amount)
+                          .max()
+                          .orElse(0)));
+    };
+  }
 
-AmendedTrades advanceTo(long watermark) {
+  AmendedTrades advanceTo(long watermark) {
     for (; taken < raw.size() && raw.get(taken).seq < watermark; taken++) {
       Row row = raw.get(taken);
       if (keys.add(List.of(row.id, row.version))) {

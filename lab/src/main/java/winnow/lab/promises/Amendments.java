@@ -1,6 +1,5 @@
 package winnow.lab.promises;
 
-import org.jspecify.annotations.Nullable;
 import static winnow.lab.promises.Link.DONE;
 
 import java.sql.SQLException;
@@ -15,6 +14,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.Pause;
@@ -46,7 +46,7 @@ final class Amendments {
   private final long firstWatermark;
   private final AtomicInteger trades = new AtomicInteger(BUSY_TRADES);
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
-private volatile @Nullable ViewReads views;
+  private volatile @Nullable ViewReads views;
 
   /** Makes the table, whose name begins with the prefix. */
   Amendments(History history, Endpoints endpoints, String prefix) throws SQLException {
@@ -64,12 +64,14 @@ private volatile @Nullable ViewReads views;
   }
 
   /** Makes materialized views, which half of all reads then ask for. */
-void addViews(ViewReads reads) throws SQLException {
- try (Client client = new Client(endpoints, 0, Clients.TIMEOUT_SECONDS)) { client.execute(AmendedTrades.createViews(table)); }
- views = reads;
-}
+  void addViews(ViewReads reads) throws SQLException {
+    try (Client client = new Client(endpoints, 0, Clients.TIMEOUT_SECONDS)) {
+      client.execute(AmendedTrades.createViews(table));
+    }
+    views = reads;
+  }
 
-void start(Clients clients, SplittableRandom random) {
+  void start(Clients clients, SplittableRandom random) {
     List<Step> steps =
         List.of(this::write, this::write, this::write, this::read, this::read, this::read);
     steps.forEach(
@@ -121,7 +123,10 @@ void start(Clients clients, SplittableRandom random) {
     long[] watermark = {0};
     String[] rows = {""};
     ViewReads ofView = views != null && random.nextBoolean() ? views : null;
-AmendedTrades.Question question = ofView != null ? AmendedTrades.viewQuestion(table, random) : AmendedTrades.anyQuestion(table, random, () -> anyTrade(random));
+    AmendedTrades.Question question =
+        ofView != null
+            ? AmendedTrades.viewQuestion(table, random)
+            : AmendedTrades.anyQuestion(table, random, () -> anyTrade(random));
     boolean past = random.nextInt(3) == 0;
     Link.Action read =
         () -> {
@@ -134,8 +139,10 @@ AmendedTrades.Question question = ofView != null ? AmendedTrades.viewQuestion(ta
           link.run("BEGIN");
           rows[0] = link.answer(question.sql());
           watermark[0] = Sql.number(link.connection(), "SELECT watermark()");
-          if (ofView != null) { ofView.sample(link.connection(), question.sql(), random); }
-link.run("COMMIT");
+          if (ofView != null) {
+            ofView.sample(link.connection(), question.sql(), random);
+          }
+          link.run("COMMIT");
           return link.run("RESET winnow.as_of");
         };
     Probe probe = link.probe(question.sql(), Set.of(DONE), read);

@@ -117,8 +117,11 @@ public final class Promises implements Callable<Integer> {
   @Option(names = "--moments", description = "Also reads with winnow.fresh, and as of times.")
   boolean moments;
 
-@Option(names = "--views", description = "Also makes and reads materialized views, with --amendments of latest rows too.")
-boolean views;
+  @Option(
+      names = "--views",
+      description =
+          "Also makes and reads materialized views, with --amendments of latest rows too.")
+  boolean views;
 
   @Option(
       names = "--expiry",
@@ -168,7 +171,7 @@ boolean views;
   private @Nullable FileCommands commands;
   private @Nullable KafkaFeed kafka;
   private @Nullable Transfers transfers;
-private @Nullable ViewReads viewReads;
+  private @Nullable ViewReads viewReads;
   private @Nullable ExpiringTable expiring;
   private @Nullable ClosingTable closing;
   private @Nullable Amendments amendments;
@@ -258,8 +261,14 @@ private @Nullable ViewReads viewReads;
       amendments = new Amendments(history, endpoints, table);
       amendments.start(clients, more.split());
     }
-    if (views) { viewReads = new ViewReads(endpoints, table); clients.addViewReads(viewReads, more.split()); if (amendments != null) { amendments.addViews(viewReads); } }
-return clients;
+    if (views) {
+      viewReads = new ViewReads(endpoints, table);
+      clients.addViewReads(viewReads, more.split());
+      if (amendments != null) {
+        amendments.addViews(viewReads);
+      }
+    }
+    return clients;
   }
 
   private void underOutsideFaults(Endpoints endpoints, Path dir, SplittableRandom random)
@@ -383,8 +392,10 @@ return clients;
         amendments.finish(client, findings);
       }
       log("Checked %,d stored rows".formatted(stored.truth().size()));
-      if (viewReads != null) { log(viewReads.toString()); }
-truth = stored.truth();
+      if (viewReads != null) {
+        log(viewReads.toString());
+      }
+      truth = stored.truth();
       if (commands != null) {
         commands.finish(findings);
       }

@@ -96,11 +96,17 @@ final class ViewReads {
           return rows;
         };
     Reader.record(reader.history(), reader.node(), query, fetch, 0, pinned, -1);
-    sample(connection, sql, random); Sql.execute(connection, "COMMIT; RESET winnow.as_of"); }
+    sample(connection, sql, random);
+    Sql.execute(connection, "COMMIT; RESET winnow.as_of");
+  }
 
-/** Now and then, asks a query again to see whether a keeper answers it. */
-void sample(Connection connection, String sql, RandomGenerator random) throws SQLException {
-if (random.nextInt(4) == 0) { kept.addAndGet(KeptViews.answer(connection, sql) ? 1 : 0); explained.incrementAndGet(); } }
+  /** Now and then, asks a query again to see whether a keeper answers it. */
+  void sample(Connection connection, String sql, RandomGenerator random) throws SQLException {
+    if (random.nextInt(4) == 0) {
+      kept.addAndGet(KeptViews.answer(connection, sql) ? 1 : 0);
+      explained.incrementAndGet();
+    }
+  }
 
   /**
    * A view that is computed from its table each time would pass too, so this says what was checked.

@@ -26,6 +26,7 @@ class ShortPromiseCheckTest {
                 "--seed=1",
                 "--expiry",
                 "--amendments",
+                "--views",
                 "--set=expiry.graceMillis=2000",
                 "--aim=LEADER,FREEZE",
                 "--faults=ISOLATE,RESTORE,POWER_LOSS_ALL,FLIP_BITS,LOSE_INDEX",

@@ -185,6 +185,18 @@ class MaterializedViewsTest {
   }
 
   @Test
+  void expiredRowsLeaveItAtOnce() throws Exception {
+    long before = number(db, "SELECT watermark()");
+    execute(db, "INSERT INTO t (id, account, amount) VALUES (4, 'b', 2), (1, 'b', 50)");
+    assertThat(rows(db, "TABLE p")).containsExactlyInAnyOrder("a|15", "b|3");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + before);
+    assertThat(rows(db, "TABLE p")).containsExactly("b|2");
+    KeptViews.await(db, 1);
+    assertThat(KeptViews.answer(db, "TABLE p")).isTrue();
+    assertThat(rows(db, "TABLE p")).containsExactly("b|2");
+  }
+
+  @Test
   void aRestartKeepsItsFile() throws Exception {
     Path file = files().getFirst();
     FileTime written = Files.getLastModifiedTime(file);

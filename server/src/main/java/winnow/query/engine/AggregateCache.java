@@ -88,6 +88,7 @@ final class AggregateCache {
         readFrom.apply(known == null ? 0 : Math.min(known.watermark(), query.watermark()));
     Pulled added = new Pulled(since, Long.MAX_VALUE, Versions.MAX_BYTES);
     if (!added.isWhole()) {
+      query.shared().large().note(query, (Plan.Aggregate) fragment.plan());
       return Streams.concat(2, part -> part == 0 ? Batches.of(states) : added);
     }
     Version version =

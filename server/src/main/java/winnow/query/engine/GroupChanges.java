@@ -20,11 +20,19 @@ final class GroupChanges {
   /** Each sequence number may supersede a row, whose place is held until it is read. */
   private static final long NUMBERS_AT_ONCE = 1 << 19;
 
+  /**
+   * So many new rows may be shuffled, where the keeper would else sort all holders' partial groups.
+   */
+  private static final long MANY_NUMBERS = 4 << 20;
+
   private GroupChanges() {}
 
-  /** A bound plan of the stored keys and states of the groups that pass a condition. */
-  static Plan.Aggregate plan(Query query, KeptLayout layout, Expr onKeys) {
-    KeptAggregate stored = layout.stored().narrowed(onKeys);
+  /** The keys and states, a row for each group, as any query would compute them. */
+  static Batches computed(Query query, KeptAggregate stored) {
+    return query.run(new PlanSplitter(query, true).split(plan(query, stored)));
+  }
+
+  private static Plan.Aggregate plan(Query query, KeptAggregate stored) {
     ReadPlan.requireReadable(query.state(), query.watermark(), stored.table());
     return (Plan.Aggregate)
         query.bound(
@@ -36,15 +44,19 @@ final class GroupChanges {
    * condition.
    */
   static Batches since(long from, Query query, KeptLayout layout, Expr onKeys) {
-    Plan.Aggregate bound = plan(query, layout, onKeys);
+
     GroupMerge merge = new GroupMerge(layout, query.execution());
     if (from == 0) {
-      return merge.sort(query.run(new PlanSplitter(query, true).split(bound)));
+      return merge.sort(computed(query, layout.stored().narrowed(onKeys)));
     }
 
+    Plan.Aggregate bound = plan(query, layout.stored().narrowed(onKeys));
     Plan.Scan scan = (Plan.Scan) bound.input();
     Fragment states = query.fragment(bound.as(Plan.Phase.PARTIAL, scan), List.of());
-    Batches added = query.remote(states, query.plan(from, scan));
+    Batches added =
+        query.watermark() - from < MANY_NUMBERS
+            ? query.remote(states, query.plan(from, scan))
+            : computed(query, layout.stored().narrowed(onKeys).from(from));
     if (!layout.subtracts()) {
       return merge.sort(added);
     }

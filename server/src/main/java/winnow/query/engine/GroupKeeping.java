@@ -49,6 +49,7 @@ final class GroupKeeping {
   private final ViewLayouts views;
   private final KeeperWork work;
   private final RunFolder folder;
+  private final CachedGroups cached;
   private final Map<String, KeptGroups> kept = new ConcurrentHashMap<>();
 
   /** Since when it has been a keeper of what it lacks, or no keeper of what it has. */
@@ -70,6 +71,7 @@ final class GroupKeeping {
             new MemoryPool(HeapShare.KEPT_GROUPS.of(host)),
             host.settings().getLong(Setting.EXEC_KEEP_FREE_DISK_BYTES));
     found = folder.names();
+    cached = new CachedGroups(host, ledger, work, folder);
   }
 
   void start(Loop loop) {
@@ -89,10 +91,16 @@ final class GroupKeeping {
   }
 
   /** Has all that relies on what key shards said of superseded rows computed again. */
-void forgetLatest() { kept.values().stream().filter(groups -> groups.layout().subtracts()).forEach(groups -> groups.stack().drop()); }
+  void forgetLatest() {
+    Stream.concat(kept.values().stream(), cached.all())
+        .filter(groups -> groups.layout().subtracts())
+        .forEach(groups -> groups.stack().drop());
+  }
 
-@Nullable KeptGroups find(String name) {
-    return kept.get(name);
+  @Nullable KeptGroups find(GroupMessages.Open open) {
+    return open.unnamed() == null
+        ? kept.get(open.name())
+        : cached.find(open.name(), open.unnamed(), open.page().bindings().zone());
   }
 
   List<GroupMessages.ViewCopy> describe() {
@@ -115,10 +123,11 @@ void forgetLatest() { kept.values().stream().filter(groups -> groups.layout().su
 
   private boolean tend() {
     LedgerState state = ledger.state();
-    Map<String, ViewLayouts.Entry> named = allViews().stream().collect(Collectors.toMap(view -> nameOf(view, state), view -> view));
+    Map<String, ViewLayouts.Entry> named =
+        allViews().stream().collect(Collectors.toMap(view -> nameOf(view, state), view -> view));
     kept.forEach(
         (name, groups) -> {
-          if (!named.containsKey(name) || groups.stack().isDamaged() || groups.stack().isDropped()) {
+          if (!named.containsKey(name) || groups.stack().isUnusable()) {
             drop(name);
           }
         });
@@ -126,6 +135,7 @@ void forgetLatest() { kept.values().stream().filter(groups -> groups.layout().su
     named.forEach((name, view) -> tend(name, view, state.cluster()));
     found.stream().filter(name -> !named.containsKey(name)).forEach(folder::deleteAll);
     found = Set.of();
+    cached.tend();
     return true;
   }
 
@@ -139,17 +149,14 @@ void forgetLatest() { kept.values().stream().filter(groups -> groups.layout().su
         drop(name);
       }
     } else if (hasSettled(name)
-        || GroupKeepers.inLine(cluster, view.id()).limit(GroupKeepers.COPIES)
+        || GroupKeepers.inLine(cluster, view.id())
+            .limit(GroupKeepers.COPIES)
             .anyMatch(node -> node == self)) {
       keep(name, view.layout());
     }
-    KeptGroups groups =
-        found.contains(name) ? keep(name, view.layout()) : kept.get(name);
+    KeptGroups groups = found.contains(name) ? keep(name, view.layout()) : kept.get(name);
     if (groups != null && isKeeper) {
-      groups.tend(
-          view.keepers().getFirst() == self
-              ? STEP_MILLIS
-              : STANDBY_STEP_MILLIS);
+      groups.tend(view.keepers().getFirst() == self ? STEP_MILLIS : STANDBY_STEP_MILLIS);
     }
   }
 

@@ -1,6 +1,5 @@
 package winnow.query.engine;
 
-import winnow.verdict.shard.ForgetLatestGroups;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import winnow.query.engine.kept.RunStack;
 import winnow.query.exec.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.read.Fragment;
+import winnow.verdict.shard.ForgetLatestGroups;
 
 /** Answers coordinators from the groups that this node keeps. */
 final class GroupServer {
@@ -68,13 +68,16 @@ final class GroupServer {
         (_, _) ->
             KeeperWork.inBackground(() -> new GroupMessages.Measured(server.keeping.describe())));
     network.listen(GroupMessages.Close.class, loop, (_, close) -> server.close(close.read()));
-    network.listen(ForgetLatestGroups.class, Thread::startVirtualThread, (_, _) -> server.keeping.forgetLatest());
-loop.every(IDLE_MILLIS, server::closeIdle);
+    network.listen(
+        ForgetLatestGroups.class,
+        Thread::startVirtualThread,
+        (_, _) -> server.keeping.forgetLatest());
+    loop.every(IDLE_MILLIS, server::closeIdle);
     server.keeping.start(loop);
   }
 
   private GroupMessages.Opened open(GroupMessages.Open open) {
-    KeptGroups groups = keeping.find(open.name());
+    KeptGroups groups = keeping.find(open);
     if (groups == null) {
       throw new WinnowException(SqlState.UNAVAILABLE, "this node does not keep those groups");
     }

@@ -3,7 +3,6 @@ package winnow.query.engine;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +23,7 @@ import winnow.query.engine.kept.RunFolder;
 import winnow.query.engine.kept.RunStack;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
+import winnow.query.schedule.Priority;
 
 /**
  * One aggregate on its keeper, at one floor of its table. It goes forward in steps, each of which
@@ -35,7 +35,7 @@ final class KeptGroups {
   /** Each step costs all holders of new rows a request, however few those are. */
   private static final long LEAST_STEP_MILLIS = 15;
 
-  private static final long STEP_WAIT_MILLIS = 5000;
+  private static final long STEP_WAIT_MILLIS = 10_000;
   private static final long FIRST_RETRY_MILLIS = 500;
   private static final long LAST_RETRY_MILLIS = 300_000;
 
@@ -186,7 +186,8 @@ final class KeptGroups {
     GroupRun run =
         work.run(
             from == 0 ? KeeperWork.Sort.BUILD : KeeperWork.Sort.STEP,
-            bindings(span.to()),
+            bindings(
+                span.to(), span.to() - from <= LONG_STEP_NUMBERS ? Priority.HIGH : Priority.NORMAL),
             query -> {
               if (stack.isDropped() || !name.equals(nameOf(layout, query.state(), span.to()))) {
                 throw new WinnowException(SqlState.UNAVAILABLE, "they are being replaced");
@@ -199,7 +200,8 @@ final class KeptGroups {
     merge();
   }
 
-  private void merge() {
+  /** Starts a merge, if one is due. */
+  void merge() {
     RunStack.Pinned due = isResting() ? null : stack.beginMerge(host.nowMillis());
     if (due != null) {
       var _ = attempt(() -> merge(due));
@@ -211,7 +213,9 @@ final class KeptGroups {
     try (due) {
       merged =
           work.run(
-              KeeperWork.Sort.MERGE, bindings(due.watermark()), query -> merged(due.runs(), query));
+              KeeperWork.Sort.MERGE,
+              bindings(due.watermark(), Priority.LOW),
+              query -> merged(due.runs(), query));
     } finally {
       stack.endMerge(due.runs(), merged);
     }
@@ -225,9 +229,10 @@ final class KeptGroups {
     return folder.write(name, span, new GroupMerge(layout, query.execution()).readAll(runs));
   }
 
-  private Bindings bindings(long watermark) {
+  /** Thousands of readers may wait for one short step, and none waits for a merge. */
+  private Bindings bindings(long watermark, Priority priority) {
     return new Bindings(
-        Bindings.NONE.arguments(), watermark, layout.zone().getId(), 0, 0, Map.of());
+        Bindings.NONE.arguments(), watermark, layout.zone().getId(), 0, 0, priority.asSettings());
   }
 
   private CompletableFuture<Boolean> attempt(Runnable change) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +50,17 @@ final class KeptPlans {
   /** Binds a planner's plan. Unless it may run parts of that, it takes all views to be made. */
   static Plan bind(Query query, Plan plan, boolean mayRun) {
     Plan bound = mayRun ? query.bound(plan) : query.execution().bind(plan);
-    if (!query.usesCache() || query.shared().views().byTable().isEmpty()) {
+    boolean hasViews = !query.shared().views().byTable().isEmpty();
+    if ((!hasViews && query.shared().large().isEmpty()) || !query.usesCache()) {
       return bound;
     }
     KeptPlans plans = new KeptPlans(query, mayRun);
-    plans.find(plan);
+    if (hasViews) {
+      plans.find(plan);
+    }
+    if (mayRun) {
+      plans.findLarge(bound);
+    }
     if (plans.found.isEmpty()) {
       return bound;
     }
@@ -75,20 +82,37 @@ final class KeptPlans {
     }
     for (ViewLayouts.Entry view :
         query.shared().views().byTable().getOrDefault(wanted.table(), List.of())) {
-      KeptLayout layout = view.layout();
-      Expr onKeys = layout.shown().narrowingTo(wanted);
-      if (onKeys != null && layout.holdsIn(ZoneId.of(query.zone()))) {
-        Expr condition = query.execution().foldIfSafe(onKeys);
-        Plan page = query.execution().bind(layout.groups(wanted, condition));
-        KeptRows.Asked asked =
-            new KeptRows.Asked(
-                view,
-                condition,
-                ranges(layout, Plans.scans(plan).findAny().orElseThrow(), condition),
-                page);
-        found.merge(
-            query.execution().bind(plan), asked, (first, other) -> isLookup(other) ? other : first);
+      consider(view, wanted, () -> query.execution().bind(plan));
+    }
+  }
+
+  /** Top groups have a cache of their own, which needs far fewer of them. */
+  private void findLarge(Plan bound) {
+    if (bound instanceof Plan.Aggregate aggregate && Plans.isPlainScan(aggregate.input())) {
+      ViewLayouts.Entry large =
+          found.containsKey(bound) ? null : query.shared().large().find(aggregate);
+      if (large != null) {
+        consider(large, large.layout().shown(), () -> bound);
       }
+    } else if (!(bound instanceof Plan.Limit)) {
+      bound.children().forEach(this::findLarge);
+    }
+  }
+
+  private void consider(ViewLayouts.Entry view, KeptAggregate wanted, Supplier<Plan> aggregate) {
+    KeptLayout layout = view.layout();
+    Expr onKeys = layout.shown().narrowingTo(wanted);
+    if (onKeys != null && layout.holdsIn(ZoneId.of(query.zone()))) {
+      Plan bound = aggregate.get();
+      Expr condition = query.execution().foldIfSafe(onKeys);
+      Plan page = query.execution().bind(layout.groups(wanted, condition));
+      KeptRows.Asked asked =
+          new KeptRows.Asked(
+              view,
+              condition,
+              ranges(layout, Plans.scans(bound).findAny().orElseThrow(), condition),
+              page);
+      found.merge(bound, asked, (first, other) -> isLookup(other) ? other : first);
     }
   }
 

@@ -139,7 +139,8 @@ final class KeptRows implements Batches {
             mayMove,
             GroupPositions.within(asked.ranges, reached, GroupPositions.END),
             asked.onKeys,
-            query.fragment(asked.page, List.of()));
+            query.fragment(asked.page, List.of()),
+            asked.view.id() == ViewLayouts.NO_VIEW ? asked.view.layout().shown() : null);
     try (MemoryPool.Claim room = query.shared().firstPages().claim(0)) {
       room.resize(GroupMessages.SMALL_PAGE_BYTES);
       GroupMessages.Opened opened = answer(network.call(keeper, open, CALL_TIMEOUT_MILLIS));
@@ -224,9 +225,7 @@ final class KeptRows implements Batches {
     KeptLayout layout = asked.view.layout();
     Batches groups =
         Streams.map(
-            query.run(
-                new PlanSplitter(query, true)
-                    .split(GroupChanges.plan(query, layout, asked.onKeys))),
+            GroupChanges.computed(query, layout.stored().narrowed(asked.onKeys)),
             new GroupPositions(layout)::addTo);
     Plan rest =
         new Plan.Filter(

@@ -198,9 +198,14 @@ final class PlanSplitter {
             each ->
                 each instanceof Plan.Input side
                     && Shuffling.isLarge(smallSides.getOrDefault(side.id(), List.of())));
-    return mayRun
-        ? shuffling().aggregate(query, states, !hasLargeSide, this::seal)
-        : aggregate.as(Plan.Phase.FINAL, seal(states));
+    Plan placed =
+        mayRun
+            ? shuffling().aggregate(query, states, !hasLargeSide, this::seal)
+            : aggregate.as(Plan.Phase.FINAL, seal(states));
+    if (Plans.hasScan(placed)) {
+      query.shared().large().note(query, aggregate);
+    }
+    return placed;
   }
 
   private Shuffling shuffling() {

@@ -11,7 +11,7 @@ import winnow.base.host.Host;
  * queries showed of some part of a plan. A key may hold megabytes of constants, so all are weighed.
  */
 public final class PlanCaches {
-  private static final int HINT_CACHES = 5;
+  private static final int HINT_CACHES = 6;
   private static final int PARTS = 4 * HINT_CACHES;
   private static final int ENTRY_BYTES = 256;
 

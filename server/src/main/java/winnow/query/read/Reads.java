@@ -115,8 +115,8 @@ public final class Reads {
   }
 
   /**
-   * The unexpired rows below one number that were superseded from a second up to a third,
-   * which is at most the state's. There are no more of them than numbers in between.
+   * The unexpired rows below one number that were superseded from a second up to a third, which is
+   * at most the state's. There are no more of them than numbers in between.
    */
   public CompletableFuture<ReadPlan> superseded(
       LedgerState state, long table, long below, long from, long until) {
@@ -142,6 +142,12 @@ public final class Reads {
                 new KeyLookup.Winners(
                     seqs.build().toArray(), extents.build().toArray(), offsets.build().toArray()))
         .thenCompose(rows -> ReadPlan.of(volumes(), state, until, table, rows));
+  }
+
+  /** Those that a read at the first of two watermarks showed. */
+  public CompletableFuture<ReadPlan> superseded(
+      LedgerState state, long table, long from, long until) {
+    return superseded(state, table, from, from, until);
   }
 
   public RowFetch rowFetch() {

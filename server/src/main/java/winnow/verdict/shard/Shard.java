@@ -160,7 +160,11 @@ final class Shard {
             .cluster()
             .members()
             .keySet()
-            .forEach(node -> { context.network().send(node, new ForgetSupersessions()); context.network().send(node, new ForgetLatestGroups()); });
+            .forEach(
+                node -> {
+                  context.network().send(node, new ForgetSupersessions());
+                  context.network().send(node, new ForgetLatestGroups());
+                });
       }
     }
   }

@@ -1,8 +1,8 @@
 package winnow.query.engine.kept;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Effort;
@@ -79,22 +79,18 @@ public final class GroupMerge {
       fruitful += pieces.size() > before ? 1 : 0;
     }
     QueryTask.footprint().add(COPIES * pieces.stream().mapToLong(Vectors::heapBytes).sum());
-    return fruitful > 1 ? merge(pieces) : VectorAppender.concat(pieces, layout.types());
+    Batch merged = fruitful > 1 ? merge(pieces) : VectorAppender.concat(pieces, layout.types());
+    return runs.getFirst().span().from() == 0 ? layout.settled(merged) : merged;
   }
 
   /** The rows of a run that can take the place of these. */
   public Batches readAll(List<GroupRun> runs) {
     long[] ends = GroupRun.pageEnds(runs, new long[] {0, GroupPositions.END});
-    Batches pages =
-        Streams.concat(
-            ends.length,
-            page ->
-                Batches.of(
-                    List.of(read(runs, new long[] {page == 0 ? 0 : ends[page - 1], ends[page]}))));
-    // In a later run, a count of 0 may stand beside a changed sum.
-    return runs.getFirst().span().from() == 0
-        ? Streams.map(pages, this::withoutEmptyGroups)
-        : pages;
+    return Streams.concat(
+        ends.length,
+        page ->
+            Batches.of(
+                List.of(read(runs, new long[] {page == 0 ? 0 : ends[page - 1], ends[page]}))));
   }
 
   private Batch merge(List<Batch> pieces) {
@@ -104,7 +100,9 @@ public final class GroupMerge {
     int groups =
         number(all, Sorter.sort(BY_POSITION, Vectors.columns(all, 0, 1)), groupOf, firstRows);
     if (groups == all.rows()) {
-      return all.gather(firstRows, groups);
+      return Arrays.equals(firstRows, 0, groups, Vectors.ascending(groups), 0, groups)
+          ? all
+          : all.gather(firstRows, groups);
     }
     GroupStates states = execution.states(layout.stored().calls());
     states.ensure(groups);
@@ -141,14 +139,5 @@ public final class GroupMerge {
       groupOf[row] = group;
     }
     return groups;
-  }
-
-  private Batch withoutEmptyGroups(Batch merged) {
-    if (!layout.subtracts() || merged.rows() == 0) {
-      return merged;
-    }
-    long[] counts = Vectors.longs(merged.column(firstState));
-    int[] kept = IntStream.range(0, merged.rows()).filter(row -> counts[row] != 0).toArray();
-    return kept.length == merged.rows() ? merged : merged.gather(kept, kept.length);
   }
 }

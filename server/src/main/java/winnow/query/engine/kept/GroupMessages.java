@@ -1,6 +1,7 @@
 package winnow.query.engine.kept;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.Batch;
@@ -10,7 +11,7 @@ import winnow.query.read.Fragment;
 /** What a coordinator asks of a node that keeps an aggregate's groups. */
 public final class GroupMessages {
   /** A larger page does not come with an {@link Opened}, so that its asker can make room first. */
-  public static final int SMALL_PAGE_BYTES = 512 << 10;
+  public static final int SMALL_PAGE_BYTES = 128 << 10;
 
   private GroupMessages() {}
 
@@ -22,8 +23,15 @@ public final class GroupMessages {
    * @param ranges the starts and ends of the wanted positions
    * @param onKeys a condition that all wanted groups pass
    * @param page is run on the merged rows of each page. Its bindings have the watermark.
+   * @param unnamed the aggregate, if it is no view
    */
-  public record Open(String name, boolean orLater, long[] ranges, Expr onKeys, Fragment page)
+  public record Open(
+      String name,
+      boolean orLater,
+      long[] ranges,
+      Expr onKeys,
+      Fragment page,
+      @Nullable KeptAggregate unnamed)
       implements Request<Opened> {
     @Override
     public Lane lane() {

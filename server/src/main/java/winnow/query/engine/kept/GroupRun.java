@@ -76,9 +76,11 @@ public final class GroupRun extends AbstractReferenceCounted {
       Batch batch = Vectors.withoutDictionaries(given);
       ByteBuf out = Unpooled.buffer(Ints.saturatedCast(batch.sizeBytes()));
       RowWidths widths = new RowWidths(batch);
+      boolean narrow = Vectors.widestRow(batch) * BLOCK_ROWS <= BLOCK_BYTES;
       int[] all = Vectors.ascending(batch.rows());
       for (int from = 0, to; from < batch.rows(); from = to) {
-        to = widths.endWithin(BLOCK_BYTES, all, from, Math.min(batch.rows(), from + BLOCK_ROWS));
+        int most = Math.min(batch.rows(), from + BLOCK_ROWS);
+        to = narrow ? most : widths.endWithin(BLOCK_BYTES, all, from, most);
         byte[] block = BatchCodec.encode(batch, from, to);
         out.writeIntLE(Checksum.of(block, 0, block.length)).writeBytes(block);
         firsts.add(Vectors.longs(batch.column(0))[from]);

@@ -136,6 +136,13 @@ public record KeptAggregate(
         table, mode, Rel.concat(terms, onKeys.substitute(keys::get).conjuncts()), keys, calls);
   }
 
+  /** The same, of the rows from a sequence number on. */
+  public KeptAggregate from(long seq) {
+    Expr later =
+        Typing.call(">=", List.of(new Expr.Ref(0, Type.INT8), Expr.Literal.of(seq, Type.INT8)));
+    return new KeptAggregate(table, mode, Rel.concat(List.of(later), terms), keys, calls);
+  }
+
   /** A plan that computes it, which is yet to be bound. */
   public Plan.Aggregate over(Table source) {
     Plan.Aggregate whole =

@@ -4,17 +4,23 @@ import com.google.common.hash.Hashing;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Column;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Release;
 import winnow.query.exec.Typing;
 import winnow.query.exec.aggregate.CallParts;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -31,7 +37,6 @@ import winnow.query.sql.rel.Rel;
  */
 public final class KeptLayout {
   private static final AggregateCall ROWS = Typing.aggregate("count");
-  private static final Expr ZERO = Expr.Literal.of(0, Type.INT8);
 
   private final KeptAggregate shown;
   private final KeptAggregate stored;
@@ -39,8 +44,11 @@ public final class KeptLayout {
   private final List<Type> types;
   private final String digest;
 
+  /** By the column of each sum that is subtracted from, the column that counts its values. */
+  private final Map<Integer, Integer> countOfSum = new HashMap<>();
+
   /** The id is that of its view, and the zone that in which it is computed. */
-public KeptLayout(long id, KeptAggregate shown, String zone) {
+  public KeptLayout(long id, KeptAggregate shown, String zone) {
     this.shown = shown;
     this.zone = shown.readsZone() ? ZoneId.of(zone).normalized().getId() : null;
     Set<Expr> keys = new LinkedHashSet<>();
@@ -63,10 +71,14 @@ public KeptLayout(long id, KeptAggregate shown, String zone) {
                 calls.stream().map(AggregateCall::type))
             .flatMap(some -> some)
             .toList();
+    calls.stream()
+        .filter(this::needsCount)
+        .forEach(sum -> countOfSum.put(column(sum), column(countOf(sum))));
     // Another release may hash or compute otherwise, so it keeps its own.
     digest =
         Hashing.sha256()
-            .newHasher().putLong(id)
+            .newHasher()
+            .putLong(id)
             .putBytes(Codec.encode(KeptAggregate.class, stored))
             .putUnencodedChars(this.zone + " " + Release.OWN.name())
             .hash()
@@ -148,9 +160,7 @@ public KeptLayout(long id, KeptAggregate shown, String zone) {
   public Plan groups(KeptAggregate asked, Expr onKeys) {
     List<Expr> columns = Expr.refs(types);
     Plan rows = new Plan.Input(0, types);
-    if (subtracts()) {
-      rows = new Plan.Filter(rows, isPositive(column(ROWS)));
-    }
+
     if (!onKeys.equals(Expr.Literal.TRUE)) {
       rows = new Plan.Filter(rows, onKeys.substitute(key -> columns.get(1 + key)));
     }
@@ -163,24 +173,48 @@ public KeptLayout(long id, KeptAggregate shown, String zone) {
   }
 
   private Expr state(AggregateCall part) {
-    if (isKey(part)) {
-      return key(valueOf(part));
-    }
-    return needsCount(part)
-        ? Expr.onlyIf(isPositive(column(countOf(part))), column(part))
-        : column(part);
+    return isKey(part) ? key(valueOf(part)) : new Expr.Ref(column(part), part.type());
   }
 
   private Expr key(Expr key) {
     return new Expr.Ref(1 + stored.keys().indexOf(key), key.type());
   }
 
-  private Expr column(AggregateCall call) {
-    return new Expr.Ref(1 + stored.keys().size() + stored.calls().indexOf(call), call.type());
+  private int column(AggregateCall call) {
+    return 1 + stored.keys().size() + stored.calls().indexOf(call);
   }
 
-  private static Expr isPositive(Expr count) {
-    return Typing.call(">", List.of(count, ZERO));
+  /**
+   * Leaves out the groups that have no rows left, and makes a sum of no values NULL. It is only for
+   * the sum of all runs from the first on: in a later one, a count of 0 may stand beside a changed
+   * sum.
+   */
+  Batch settled(Batch merged) {
+    if (!subtracts() || merged.rows() == 0) {
+      return merged;
+    }
+    List<Column> columns = new ArrayList<>(merged.columns());
+    countOfSum.forEach(
+        (sum, count) ->
+            columns.set(sum, Vectors.withNulls(columns.get(sum), zeros(columns.get(count)))));
+    Batch all = new Batch(merged.rows(), columns);
+    boolean[] empty = zeros(all.column(column(ROWS)));
+    if (empty == null) {
+      return all;
+    }
+    int[] kept = IntStream.range(0, all.rows()).filter(row -> !empty[row]).toArray();
+    return all.gather(kept, kept.length);
+  }
+
+  private static boolean @Nullable [] zeros(Column counts) {
+    long[] values = Vectors.longs(counts);
+    boolean[] zeros = null;
+    for (int row = 0; row < counts.size(); row++) {
+      if (values[row] == 0) {
+        zeros = Vectors.mark(zeros, row, counts.size());
+      }
+    }
+    return zeros;
   }
 
   /** Of keys and states, makes those that take their rows back. */

@@ -30,17 +30,31 @@ public final class RunFolder {
   private static final String FOLDER = "groups";
   private static final String DRAFT = "draft";
   private static final long DURABLE_NUMBERS = 1 << 20;
+  private static final long UNLIMITED = Long.MAX_VALUE;
 
   private final Disk disk;
   private final MemoryPool indexes;
   private final long keepFreeBytes;
-  private final AtomicLong drafts = new AtomicLong();
+  private final AtomicLong drafts;
+  private final long mostRunBytes;
 
   public RunFolder(Disk disk, MemoryPool indexes, long keepFreeBytes) {
+    this(disk, indexes, keepFreeBytes, new AtomicLong(), UNLIMITED);
+    deleteAll(DRAFT);
+  }
+
+  private RunFolder(
+      Disk disk, MemoryPool indexes, long keepFreeBytes, AtomicLong drafts, long mostRunBytes) {
     this.disk = disk;
     this.indexes = indexes;
     this.keepFreeBytes = keepFreeBytes;
-    deleteAll(DRAFT);
+    this.drafts = drafts;
+    this.mostRunBytes = mostRunBytes;
+  }
+
+  /** The same folder, for runs of a limited size that are never synced. */
+  public RunFolder forCache(long runBytes) {
+    return new RunFolder(disk, indexes, keepFreeBytes, drafts, runBytes);
   }
 
   /** The names of the aggregates that have files. */
@@ -74,12 +88,14 @@ public final class RunFolder {
   /** Writes rows that are in order. A run without a name does not outlive its users. */
   public GroupRun write(@Nullable String name, GroupRun.Span span, Batches rows) {
     boolean durable =
-        name != null && (span.from() == 0 || span.to() - span.from() >= DURABLE_NUMBERS);
+        name != null
+            && mostRunBytes == UNLIMITED
+            && (span.from() == 0 || span.to() - span.from() >= DURABLE_NUMBERS);
     String draft = FOLDER + "/" + DRAFT + "-" + drafts.incrementAndGet();
     String path = durable ? FOLDER + "/" + name + "-" + span.from() + "-" + span.to() : draft;
     DiskFile file = disk.create(draft);
     GroupRun run = null;
-    try (Batches admitted = Streams.map(rows, this::admit)) {
+    try (Batches admitted = Streams.map(rows, batch -> admit(batch, file))) {
       run = GroupRun.write(path, file, span, admitted, indexes);
       if (durable) {
         file.sync();
@@ -100,9 +116,9 @@ public final class RunFolder {
     }
   }
 
-  private Batch admit(Batch rows) {
-    if (disk.freeBytes() < keepFreeBytes) {
-      throw new WinnowException(SqlState.DISK_FULL, "the disk is too full to keep groups");
+  private Batch admit(Batch rows, DiskFile file) {
+    if (disk.freeBytes() < keepFreeBytes || file.size() > mostRunBytes) {
+      throw new WinnowException(SqlState.DISK_FULL, "there is no room on disk for the groups");
     }
     return rows;
   }

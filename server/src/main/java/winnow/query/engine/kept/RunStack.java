@@ -67,8 +67,8 @@ public final class RunStack {
     return dropped;
   }
 
-  public synchronized boolean isDamaged() {
-    return runs.stream().anyMatch(GroupRun::isDamaged);
+  public synchronized boolean isUnusable() {
+    return dropped || runs.stream().anyMatch(GroupRun::isDamaged);
   }
 
   /** At the last watermark up to this one at which a run ends. It has no runs if there is none. */

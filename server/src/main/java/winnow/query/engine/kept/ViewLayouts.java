@@ -18,6 +18,9 @@ import winnow.query.sql.Schemas;
 
 /** The materialized views of a node's newest catalog, each planned once. Safe from any thread. */
 public final class ViewLayouts {
+  /** The id of an aggregate that is kept only as part of the cache. */
+  public static final long NO_VIEW = 0;
+
   /** A view, and the nodes to ask for it, in order. */
   public record Entry(long id, KeptLayout layout, List<Integer> keepers) {}
 
