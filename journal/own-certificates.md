@@ -37,4 +37,4 @@ Signatures with RSASSA-PSS were accepted at first, since links work with them. O
 ## Result
 
 `SecuredClusterTest` replaces authority, keys and certificates on three nodes, with a mismatched key and a cut file on the way. Three feeds keep opening connections with `verify-full`, and retry nothing.
-None failed, no leader was elected and no node was marked down. The slowest of about 8,000 writes took 157 ms, with all processes on three cores.
+None failed, no leader was elected and no node was marked down. In three runs of 6,000 to 8,000 writes, the slowest took 170 ms, with all processes on three cores.

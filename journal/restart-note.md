@@ -22,9 +22,30 @@ joint changes of voters. It looks for two leaders in a term, a leader that lacks
 | Leaders pass incarnations on | 1 runs elsewhere while 4 replaces 2. It returns to its old folder, and 4, which has never heard of that run, vouches for it and is elected. | Reasoning, then replayed |
 
 **So the rule was unsafe as first stated,** by the last row, with one restored folder. A leader's calls now carry the incarnations whenever those have changed.
+Without that, the search also finds a loss that needs no note, and so lay in the earlier rule: 1 goes on running beside its copy, at one address, and elects 4.
 
-No history lost an entry under the whole rule. That is no proof for all sizes: the last two rows are longer than the full search reaches, and 60,000 random histories missed the third.
+No history lost an entry under the whole rule:
+
+| Voters | Who restarts | Starts | Terms | Tried |
+|---|---|---|---|---|
+| 3 | Any | 2 | 2 | All 1,286,655 states |
+| 3 | One, on two machines | 3 | 2 | All 5,688,766 states |
+| 3, while one is replaced | One, on two machines | 1 | 2 | All 2,547,212 states |
+| 5 | One | 1 | 2 | All 247,155 states |
+| 3; 3 with a replacement; 5 | Any, three of them on two machines | 8 | 4 | 60,000, 40,000 and 30,000 random histories of up to 100 steps |
+
+The test runs smaller bounds than these. Neither is a proof for all sizes, and the random histories are weak: 60,000 missed the loss without the others' word.
 The model also leaves out `give-up`, snapshots, sole voters and pairs. The last two do not use the note.
+
+## What it costs
+
+Each voter rewrites the note once for an append or a commit. With nine incarnations that took 2.2 to 4.1 µs. One client's single-row inserts do not show it
+(`pgbench`, three nodes on three cores of a busy machine, 10 s after 20 s of warming up, alternately):
+
+| | Mean latency, ms | CPU of all nodes for a write, ms |
+|---|---|---|
+| With no file for the note | 5.91, 6.28, 6.80 | 9.3, 9.9, 10.5 |
+| With the note | 7.95, 6.21, 6.72 | 12.0, 9.7, 10.5 |
 
 ## Other choices
 

@@ -163,6 +163,19 @@ class SurveyHistoriesTest {
               """);
     }
 
+    @Test
+    void itWouldAlsoCountTheVoteOfAProcessWhoseCopyHasTakenOver() {
+      Scenario sound = anythingAmong(FOUR_REPLACES_TWO);
+      String history =
+          ONE_MOVES.replace("1 dies;", "")
+              + "3 changes the voters; 3 appends to 1'; 3 appends to 4;".repeat(4)
+              + "3 adds an entry; 3 appends to 1'; 4 stands; 4 gets the vote of 1; 4 wins";
+
+      assertThat(ModelSearch.replay(sound.with(Flaw.LEADER_TELLS_NO_INCARNATIONS), history))
+          .contains(LOSS);
+      assertThat(ModelSearch.replay(sound, history)).contains("impossible: 4 wins");
+    }
+
     private static void assertLosesOnlyWith(Flaw flaw, List<Voters> voters, String afterMove) {
       Scenario sound = anythingAmong(voters);
       String history = ONE_MOVES + afterMove;
