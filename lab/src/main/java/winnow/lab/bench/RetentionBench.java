@@ -64,6 +64,7 @@ final class RetentionBench implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     options.settings.addFirst("expiry.graceMillis=1000");
+    options.settings.addFirst("extent.ageMillis=" + 1000 * daySeconds / 3);
     return Target.run(
         options,
         target -> {

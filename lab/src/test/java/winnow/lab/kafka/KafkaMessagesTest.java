@@ -353,6 +353,19 @@ class KafkaMessagesTest {
     }
   }
 
+  @Test
+  void aMessageOfAClosedPeriodIsSetAside() throws Exception {
+    subscribe("closed", 1, "format csv");
+    execute(db, "ALTER TABLE closed CLOSE id BEFORE 10");
+    for (String row : List.of("10,1,", "9,1,", "11,1,")) {
+      send("closed", 0, row.getBytes(UTF_8));
+    }
+
+    await("SELECT id FROM closed ORDER BY 1", "10", "11");
+    await(
+        "SELECT kafka_offset, error LIKE '%id = 9%closed before 10%' FROM closed_rejected", "1|t");
+  }
+
   private static void subscribe(String name, int partitions, String options) throws Exception {
     broker.createTopic(name, partitions);
     create(name, name, options);

@@ -38,4 +38,21 @@ class AgeTest {
         64 * (old.volumes() - young.volumes()) + 128 * (old.replaced() - young.replaced());
     assertThat(old.snapshotBytes() - young.snapshotBytes()).isLessThan(mayGrow);
   }
+
+  @Test
+  void tablesThatCloseAndExpireCostNoMoreAfterTenYearsThanAfterOne() {
+    Years years = new Years(new Life(60, 5, 4, 3, 8, 1L << 40).closing(), 1);
+    years.liveUntil(364);
+    Costs young = Costs.of(years, 1);
+    years.liveUntil(3640);
+    Costs old = Costs.of(years, 1);
+
+    assertThat(old.segments()).isBetween(50, young.segments() * 11 / 10);
+    assertThat(old.volumes()).isBetween(1, young.volumes() + 2);
+    assertThat(old.lots()).isLessThan(young.lots() * 3 / 2);
+    assertThat(old.strayHolderSets()).isZero();
+    assertThat(old.backgroundFetches()).isZero();
+    assertThat(old.snapshotBytes() - young.snapshotBytes())
+        .isLessThan(128 * (old.replaced() - young.replaced()));
+  }
 }

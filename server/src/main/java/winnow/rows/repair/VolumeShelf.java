@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import winnow.base.host.Disk;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -18,6 +19,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Volume;
@@ -102,11 +104,28 @@ public final class VolumeShelf {
         boolean kept =
             number < archive.nextNumber()
                 ? volume != null && path.equals(path(volume)) && needed.test(volume)
-                : table > state.index() || state.catalog().table(table) != null;
+                : table > state.index()
+                    || (state.catalog().table(table) != null
+                        && !listsRemovedStub(state, table, path));
         if (!kept) {
           disk.delete(path);
         }
       }
+    }
+  }
+
+  /** For a list that no entry has named yet. If so, none ever will. */
+  private boolean listsRemovedStub(LedgerState state, long table, String path) {
+    if (state.extents().archiveOf(table).removed().segments() == 0) {
+      return false;
+    }
+    try {
+      SegmentList list = FORMAT.open(disk.readAll(path));
+      return IntStream.range(0, list.size())
+          .mapToLong(list::id)
+          .anyMatch(id -> id <= state.index() && Holding.find(state, table, id) == null);
+    } catch (WinnowException unreadable) {
+      return false;
     }
   }
 
