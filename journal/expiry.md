@@ -63,3 +63,13 @@ The benchmark's own last check counts `trades`, and so fails after an expiry.
 
 This table is narrow, and its keys are about half of a segment. The key index takes another 25 or 10 bytes a row. So expiry alone gives back
 30 to 40% of a row's disk here, and only closing its period gives back the rest.
+
+## Checked
+
+| Run | Result |
+|---|---|
+| 400 seeds of the simulator, and 6 on 36 nodes: 3,589 floors | Passed. |
+| `winnow promises --expiry`, 3 nodes, 7 faults, the index lost twice: 11,012 resends of expired winners | Passed. |
+| 5 nodes on 3 cores, 21 faults: 47,672 such resends | No wrong answer. But after `grow`, key ranges were still moving when the check's two minutes ended, which it counts as not recovering. They settled 11 s later, and no copy was missing. Seven nodes then shared the three cores, with 5.9 million rows. |
+| 5 nodes with 8 more cores, `grow` and 7 other faults: 13,512 such resends | Passed. This `grow` came early, with few rows, so it does not explain the run before. |
+| A rebuild that skips stubs, and a cache without the floor in its key, both planted | Caught by `NO_KEY_WINS_TWICE` and `EXPIRY_IS_EXACT`. |
