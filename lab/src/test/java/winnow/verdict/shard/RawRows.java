@@ -22,14 +22,14 @@ import winnow.rows.store.Store;
  */
 final class RawRows {
   private final Map<Long, List<String>> keys = new HashMap<>();
-  private final Map<Long, SeqMap> frozenSeqs = new HashMap<>();
+  private final Map<Long, Extent> frozen = new HashMap<>();
 
   List<String> of(long extent) {
     return keys.computeIfAbsent(extent, _ -> new ArrayList<>());
   }
 
   void freeze(Extent extent) {
-    frozenSeqs.put(extent.id(), extent.seqs());
+    frozen.put(extent.id(), extent);
   }
 
   Store storeOf(int node) {
@@ -39,10 +39,13 @@ final class RawRows {
         Extent log = state.extents().unfrozen().get(extent);
         Frozen segment = state.extents().frozenOf(table).get(extent);
         if (log != null && log.holders().contains(node)) {
-          return new Held(of(extent), log.seqs());
+          // A new verdict must come from the keys alone, so rows that have none are called losers.
+          long covered = log.seqs().rowsBelow(state.watermark());
+          return new Held(
+              of(extent), log.seqs(), RoaringBitmap.add(log.losers(), covered, (long) log.rows()));
         }
         if (segment != null && segment.holders().contains(node)) {
-          return new Held(of(extent), frozenSeqs.get(extent));
+          return new Held(of(extent), frozen.get(extent).seqs(), frozen.get(extent).losers());
         }
         throw new WinnowException(SqlState.UNAVAILABLE, "no copy of extent " + extent);
       }
@@ -54,15 +57,10 @@ final class RawRows {
     };
   }
 
-  private record Held(List<String> keys, SeqMap seqs) implements Copy {
+  private record Held(List<String> keys, SeqMap seqs, RoaringBitmap losers) implements Copy {
     @Override
     public Rows rows() {
       return new Keys(keys);
-    }
-
-    @Override
-    public RoaringBitmap losers() {
-      throw new AssertionError("a verdict must come from the keys alone");
     }
 
     @Override
