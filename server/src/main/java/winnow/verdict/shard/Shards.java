@@ -409,11 +409,19 @@ final class Shards {
 
   private Shard add(Shard.Name name) {
     Shard shard =
-        new Shard(context, inbox, name, requireNonNull(hash), idlestWorkers(), this::stepSoon);
+        new Shard(
+            context, inbox, name, requireNonNull(hash), workersFor(name.range()), this::stepSoon);
     List<Shard> more = new ArrayList<>(shards);
     more.add(shard);
     shards = List.copyOf(more);
     return shard;
+  }
+
+  /** A successor takes over its shard's threads unless others are free, so that none falls idle. */
+  private IndexManager.Workers workersFor(HashRange range) {
+    IndexManager.Workers idlest = idlestWorkers();
+    Shard replaced = find(range, Role.SERVING);
+    return replaced == null || load(idlest) == 0 ? idlest : replaced.indexManager.workers();
   }
 
   private IndexManager.Workers idlestWorkers() {
@@ -429,7 +437,7 @@ final class Shards {
     return idlest;
   }
 
-  /** A successor counts too, or all those of one dropped table would share a thread for good. */
+  /** A successor counts too, since it will serve. */
   private long load(IndexManager.Workers pair) {
     return shards.stream()
         .filter(shard -> shard.indexManager.workers() == pair)
