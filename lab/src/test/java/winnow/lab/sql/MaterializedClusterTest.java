@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.KeptViews;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.oracle.Postgres;
 
@@ -121,6 +123,37 @@ class MaterializedClusterTest {
       execute(db, rows.formatted(1_200_000, 1_200_005));
       assertThat(rows(db, query)).containsExactlyInAnyOrder("3|399995", "4|5");
       assertThat(KeptViews.answer(db, query)).isTrue();
+    }
+  }
+
+  @Test
+  void aViewThatABadRowHeldUpCatchesUpOverMillionsOfRows(@TempDir Path dir) throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1);
+        Connection db = cluster.connect(0)) {
+      execute(
+          db,
+          """
+          CREATE TABLE t (id int, version int, amount int, PRIMARY KEY (id, version)) WITH (version_column = version);
+          CREATE MATERIALIZED VIEW p AS SELECT id % 7 AS lot, count(*) n, sum(6 / amount) total FROM latest.t GROUP BY 1;
+          INSERT INTO t SELECT i, 0, 1 FROM generate_series(1, 4400) i""");
+      KeptViews.await(db, 1);
+      assertThat(rows(db, TOTALS)).containsExactly("7|4400|26400");
+      execute(db, "INSERT INTO t VALUES (0, 0, 0)");
+      refused("22012", db, TOTALS);
+      // Every thousandth row amends one of the first.
+      execute(
+          db,
+          "INSERT INTO t SELECT CASE WHEN i % 1000 = 0 THEN i / 1000 ELSE -i END, 1, 3 FROM generate_series(1, 4400000) i");
+      execute(db, "INSERT INTO t VALUES (0, 1, 6)");
+      for (int tries = 0;
+          tries < 100 && !rows(db, "SELECT error FROM sys.materialized_views").contains("");
+          tries++) {
+        Pause.millis(500);
+      }
+      assertThat(rows(db, "SELECT error, watermark > 4400000 FROM sys.materialized_views"))
+          .containsExactly("|t");
+      assertThat(rows(db, TOTALS)).containsExactly("13|4400001|8800001");
+      assertThat(KeptViews.answer(db, TOTALS)).isTrue();
     }
   }
 

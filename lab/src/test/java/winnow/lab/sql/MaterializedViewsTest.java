@@ -85,6 +85,7 @@ class MaterializedViewsTest {
         SELECT account, count(*) FROM t GROUP BY ROLLUP (account) | grouping sets
         SELECT max(n) FROM (SELECT count(*) n FROM t GROUP BY account) g | second level
         SELECT count(*) FROM raw.t | raw rows
+        SELECT count(*) FROM keys.t | keys rows
         SELECT count(*) FROM sys.nodes | sys
         SELECT sum(total) FROM p | another view""";
     for (String line : cases.lines().toList()) {

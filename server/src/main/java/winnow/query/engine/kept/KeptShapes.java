@@ -1,5 +1,6 @@
 package winnow.query.engine.kept;
 
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +62,9 @@ public final class KeptShapes {
               grouped
                   ? Stream.of("a second level of grouping")
                   : aggregate.calls().stream().flatMap(call -> Stream.ofNullable(unkeptCall(call)));
-          case Plan.Scan scan when scan.mode() == Plan.Mode.RAW -> Stream.of("raw rows");
-          case Plan.Scan scan when scan.mode() == Plan.Mode.EXCLUDED -> Stream.of("excluded rows");
+          case Plan.Scan scan
+              when scan.mode() != Plan.Mode.WINNERS && scan.mode() != Plan.Mode.LATEST ->
+              Stream.of(scan.mode().name().toLowerCase(Locale.ROOT) + " rows");
           case Plan.Scan _ ->
               grouped ? Stream.of() : Stream.of("a query without GROUP BY or an aggregate");
           case Plan.Join _ -> Stream.of("a join or a subquery");
