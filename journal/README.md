@@ -64,6 +64,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The key index when memory is short](short-memory.md)
 - [Memory for a large key index](filter-reserve.md)
 - [Replays of cold keys, and other uneven keys](cold-replays.md)
+- [Amendments: superseded sets, or a join at read time](amendments.md)
 - [Cheaper syncs, and two trials that were not kept](index-and-sync-trials.md)
 
 ## Queries

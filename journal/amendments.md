@@ -1,0 +1,61 @@
+# Amendments: superseded sets, or a join at read time
+
+## The problem
+
+Most readers want positions after amendments and cancels, and a correction could only be a new row with its own key. On 10 million rows with 3% amended,
+one account's position took 3 s that way, and 30 readers all timed out.
+
+## The two designs
+
+A **join at read time** needs no new state: a row is left out if the table has a higher version of it. **Superseded sets** have the key shards name the
+superseded row when they judge its amendment, and holders leave those rows out as they do losers.
+
+`winnow bench amendments` times both on one table, and compares their answers. The join is plain SQL, and stays in the benchmark as `BY_JOIN`. It is helped by knowing that
+every trade begins at version 1, which a real one could not assume. These are medians in ms, from one run each: 5 nodes of 2 GB on 11 shared cores, `venue` keys, no cache.
+The join was asked three times, with no warming up.
+
+| Report | 3% of 30 M: table | sets | join | 50% of 15 M: table | sets | join |
+|---|---|---|---|---|---|---|
+| R1 totals | 6.3 | 7.4 | 1,677 | 8.6 | 10.4 | 715 |
+| R2 day by symbol | 38 | 43 | 299 | 54 | 67 | 697 |
+| R3 netting | 85 | 88 | 831 | 115 | 127 | 1,115 |
+| R4 look-up | 6.1 | 3.0 | 25 | 8.2 | 3.4 | 14 |
+| R5 account | 4.9 | 5.6 | 184 | 6.7 | 6.6 | 290 |
+| An account's positions | 17 | 17 | 153 | 16 | 19 | 245 |
+
+The join decodes and hashes every key, cannot use totals, and takes memory by the number of amendments. On a single node of 2 GB, the comparison at 3% ended with `53200`.
+It wins only where rows come in: on one node the sets took 1.75 CPU-s per million rows, against 1.65 for the same rows without versions. At 50%, five nodes took 14.3, against 5.4 at 3%,
+though the shorter run also bears more of the compilers' time. No load without versions was timed at 50%.
+
+We chose the sets.
+
+## Where the sets live
+
+The first plan put supersessions in the verdict, their tail in the ledger, and a growing file beside each frozen segment. It was weighed on paper, and not built.
+Every node would get every supersession, which at 1.5 million rows a second and 50% is about 6 MB a second. Freezing, repair, balancing, archiving and backup would each gain a file that changes.
+
+Instead each shard logs its supersessions in sequence order, and holders pull those of their extents. The log shares the index's checkpoints, and a copy that catches up
+or is rebuilt makes it again by judging. A set moves between two watermarks, either way, by flipping the rows that were superseded in between, so `as_of` needs nothing more.
+Materialized views and the cache read the same log. The verdict carries only a digest of it, so that a wrong copy is outvoted. That copy then tells holders to forget their sets.
+
+The price is a call to the shards at each new watermark, and a slow first read. Beside 500,000 rows a second, a lone reader's R1 took 12.5 ms against 8.2. The very first R1 took 350 ms,
+compiling included. The log is not sorted by extent, so a cold holder makes the shards read all of it. If that hurts at full size, sort its older parts, or keep the sets on the holders' disks.
+
+## Finding a trade's highest version
+
+| Option | Why not |
+|---|---|
+| One fingerprint for all versions of a trade | A key with n versions nominates n blocks, and a price for each symbol has millions. |
+| A second index of highest versions | Every row is entered twice, though 97% are never amended. |
+| **Chosen:** the first version is known by the key without its version, and each later highest one by its rank | |
+
+Each winner then has one entry, and rising keys keep their short cut. The highest version at any watermark is found by doubling and halving the rank.
+
+## Totals
+
+A holder keeps the sums of a segment's superseded and cancelled rows by group, and corrects them with the rows that changed since the last read. Sums that are in use are never dropped for others, because making them costs
+more than a scan. A set with over one row in 64 is kept as plain bits, so that a scan copies words. Neither was timed by itself.
+
+## Tables without versions
+
+They pay a test of a key's first byte. Loading 6 million `venue` rows into one node, by turns, took 2.93, 2.54 and 3.00 CPU-s per million before, and 2.45, 2.46 and 2.50 after.
