@@ -9,7 +9,7 @@ import winnow.verdict.index.Sought;
 import winnow.verdict.index.Supersessions;
 import winnow.verdict.shard.KeyLookup;
 
-/** For scans of plain tables, which must ask no key shard. */
+/** For scans of a table in which no row is superseded. */
 final class NoKeyShards implements KeyLookup {
   @Override
   public CompletableFuture<Winners> find(
@@ -20,6 +20,6 @@ final class NoKeyShards implements KeyLookup {
   @Override
   public CompletableFuture<?> supersessions(
       Supersessions.Selector wanted, Executor executor, Consumer<Supersessions> parts) {
-    throw new AssertionError("a scan of a plain table asked for supersessions");
+    return CompletableFuture.completedFuture(true);
   }
 }

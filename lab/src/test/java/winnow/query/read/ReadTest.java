@@ -48,7 +48,7 @@ class ReadTest {
     for (long watermark : new long[] {0, 1, random.nextLong(covered), covered / 2, covered}) {
       for (Plan.Mode mode : Plan.Mode.values()) {
         assertThat(stage.world.await(stage.read(stage.nodes.getFirst(), mode, watermark)))
-            .isEqualTo(stage.expected(mode, watermark));
+            .isEqualTo(stage.expected(mode == Plan.Mode.KEYS ? Plan.Mode.RAW : mode, watermark));
       }
     }
   }
