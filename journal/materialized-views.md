@@ -50,7 +50,12 @@ The second keeper steps every 20 s, so a phase may miss its share of the CPU. Th
 - A step over 4 million rows or more is an ordinary, shuffled query. The second keeper had spent half of its step sorting and spilling the holders' partial groups.
 - Rows that are already in order are not copied again, and narrow rows are not measured one by one.
 
-**Two targets are missed.** The p99 is five times the 50 ms that was aimed for, and its cause was not traced. The whole view takes 0.29 of the time to compute it, and not a tenth.
+A table without versions took 7.1 CPU-s per million rows, so versions and a view together cost about 1.2 times as much. But that table then took 6.2 with a view: the noise is
+as large as the effect. Its look-ups had a p50 of 33 ms and a p99 of 534 ms.
+
+Look-ups by key in a table without views ran at 43,500, 41,100 and 31,100 a second. In turn with those, a build without the views' hooks ran at 31,500, 29,900 and 33,300.
+
+**Two targets are missed.** The p99 is five to ten times the 50 ms that was aimed for, and its cause was not traced. The whole view takes 0.29 of the time to compute it, and not a tenth.
 Its time follows the groups and the rows since the last step, so the ratio should fall as the table grows. It was not measured at 100 million rows.
 
 ## Checks
@@ -58,6 +63,7 @@ Its time follows the groups and the rows since the last step, so the ratio shoul
 | `winnow promises --views --amendments` | Faults | Result |
 |---|---|---|
 | 5 nodes on 3 cores, 14 million rows | The first 19, and then `rolling_restart` | Every answer was right, and keepers gave 92% of those sampled. `THE_CLUSTER_RECOVERS` failed in the last fault: the cluster was not settled within two minutes. A key shard's rebuild ended a second later. |
+| 5 nodes at a quarter of that rate, seed 223922015 | The other 14, from `rolling_restart` on | Passed. Keepers gave 95%. |
 | 40 nodes of 256 MB, seed 231467349 | `delete_files`, `full_election`, `voter_change`, `split`, `kill_all` | Passed. Keepers gave 89%. |
 
 For some minutes the main branch had wrong views of `latest`. The check of a view's shape listed the modes that it refused, so the new mode
