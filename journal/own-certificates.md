@@ -25,7 +25,8 @@ A certificate that an authority of `winnow secrets` has signed directly needs no
 | Change times | `cp -p` keeps them. |
 | **Hash five small files each second** | Chosen. Two equal looks are needed, since a bundle that ends between two certificates is well formed. |
 
-Open links are kept. Closing them would make each renewal look like a crash to the node's peers. The price is a restart of each node after a theft.
+Closing all open links would make each renewal look like a crash to the node's peers. Keeping them all, as at first, left a stolen key in use until each node had restarted.
+Cutting only the untrusted ones would cut every busy link when an old authority is removed. So after each change a node dials anew and lets its old links drain, and cuts the untrusted ones 2 s later.
 
 ## What is refused
 

@@ -4,7 +4,14 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.UncheckedIOException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
 
 /**
  * A node's TLS. Each connection keeps the {@link CertificateSet} that was in use when it opened.
@@ -13,10 +20,12 @@ import javax.net.ssl.SSLException;
 public final class Credentials {
   private record Contexts(
       CertificateSet set,
+      NodeTrust trust,
       SslContext acceptingClients,
       SslContext acceptingNodes,
       SslContext dialingNodes) {}
 
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile Contexts contexts;
 
   Credentials(CertificateSet first) {
@@ -29,6 +38,23 @@ public final class Credentials {
 
   void use(CertificateSet next) {
     contexts = build(next);
+    listeners.forEach(Runnable::run);
+  }
+
+  void onChange(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Whether what the peer showed when the link opened would still make it a node. */
+  boolean trusts(SSLSession session) {
+    try {
+      Certificate[] shown = session.getPeerCertificates();
+      contexts.trust.checkClientTrusted(
+          Arrays.copyOf(shown, shown.length, X509Certificate[].class), "UNKNOWN");
+      return true;
+    } catch (SSLException | CertificateException _) {
+      return false;
+    }
   }
 
   /** For SQL and HTTP clients, which prove themselves by password. */
@@ -50,6 +76,7 @@ public final class Credentials {
     try {
       return new Contexts(
           set,
+          trust,
           SslContextBuilder.forServer(set.key(), set.chain())
               .protocols("TLSv1.3", "TLSv1.2")
               .build(),

@@ -33,7 +33,7 @@ import winnow.base.wire.Codec;
  * alone would take minutes to notice a partition or its end. Silence is counted in ticks, so that a
  * pause of this node is not blamed on its peers, and is stretched by its {@link Patience}.
  *
- * <p>All but sending, calling and {@link #needsTick} runs on the channel's thread.
+ * <p>All but sending, calling, retiring and {@link #needsTick} runs on the channel's thread.
  */
 final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   static final long TICK_MILLIS = 250;
@@ -79,6 +79,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private long earlyBytes;
   private boolean connected;
   private boolean closed;
+  private boolean retired;
   private boolean owesAnswer;
   private int silentTicks;
 
@@ -247,6 +248,21 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     }
   }
 
+  /** For a link that is no longer handed out or ticked. It ends once all has been answered. */
+  void retire(Patience patience) {
+    channel.eventLoop().schedule(() -> windDown(patience), TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void windDown(Patience patience) {
+    retired = true;
+    tick(patience);
+    if (!waiting) {
+      channel.close();
+    } else if (!closed) {
+      retire(patience);
+    }
+  }
+
   Channel channel() {
     return channel;
   }
@@ -331,7 +347,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     watcher.closed(this);
     if (givenUp) {
       watcher.silent();
-    } else if (idleTicks.get() < IDLE_TICKS) {
+    } else if (!retired && idleTicks.get() < IDLE_TICKS) {
       watcher.broken();
     }
     List<Call> lost = new ArrayList<>(calls.values());

@@ -24,6 +24,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.reflect.Type;
@@ -54,6 +55,9 @@ import winnow.base.wire.Codec;
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 1500;
+
+  /** How long a link outlasts the trust in its peer, for the answers that are on their way. */
+  static final long DISTRUST_MILLIS = 2000;
 
   private record Identity(long cluster, int self, Directory directory) {}
 
@@ -127,6 +131,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .bind(Addresses.resolve(address))
             .syncUninterruptibly()
             .channel());
+    if (credentials != null) {
+      credentials.onChange(() -> renewLinks(credentials));
+    }
     control.execute(this::tickPatience);
     threads.scheduleWithFixedDelay(
         this::tick, Link.TICK_MILLIS, Link.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -330,6 +337,41 @@ public final class NettyNetwork implements Network, AutoCloseable {
         links.compute(route, (_, known) -> known == link ? null : known);
       }
     };
+  }
+
+  /**
+   * Dials anew, so that no peer is left with a link under this node's old certificate when it stops
+   * trusting that. Links whose peer this node no longer trusts are cut.
+   */
+  private void renewLinks(Credentials credentials) {
+    links.forEach(
+        (route, link) -> {
+          if (links.remove(route, link)) {
+            link.retire(patience);
+          }
+        });
+    for (Channel channel : channels) {
+      channel
+          .eventLoop()
+          .schedule(
+              () -> closeUnlessTrusted(channel, credentials),
+              DISTRUST_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private static void closeUnlessTrusted(Channel channel, Credentials credentials) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      return;
+    }
+    tls.handshakeFuture()
+        .addListener(
+            _ -> {
+              if (channel.isActive() && !credentials.trusts(tls.engine().getSession())) {
+                channel.close();
+              }
+            });
   }
 
   private void tickPatience() {

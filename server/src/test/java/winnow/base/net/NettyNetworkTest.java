@@ -28,6 +28,8 @@ import winnow.base.row.WinnowException;
 class NettyNetworkTest {
   record Measure(byte[] bytes) implements Request<Integer> {}
 
+  record Linger() implements Request<Integer> {}
+
   private static final Measure SMALL = new Measure(new byte[3]);
   private static final long PATIENCE_MILLIS = 20_000;
 
@@ -84,6 +86,56 @@ class NettyNetworkTest {
       assertThatThrownBy(() -> await(stranger.call(1, SMALL, PATIENCE_MILLIS)))
           .hasMessageContaining("cannot be reached");
     }
+  }
+
+  @Test
+  void openLinksEndWhenTheirAuthorityIsRemoved() throws Exception {
+    Secrets stolen = secrets("stolen");
+    Credentials credentials = stolen.issue(List.of("localhost"));
+    NettyNetwork ours = node(1, credentials);
+    NettyNetwork other = node(2, stolen.issue(List.of("localhost")));
+    var outward = slowCall(ours, 2, other, new CompletableFuture<>());
+    var inward = slowCall(other, 1, ours, new CompletableFuture<>());
+
+    credentials.use(secrets("new").certificates(List.of("localhost")));
+
+    for (var call : List.of(outward, inward)) {
+      assertThatThrownBy(() -> await(call)).hasMessageContaining("cannot be reached");
+    }
+    assertThatThrownBy(() -> await(other.call(1, SMALL, PATIENCE_MILLIS)))
+        .hasMessageContaining("cannot be reached");
+  }
+
+  @Test
+  void aCallOutlastsARenewal() throws Exception {
+    Secrets secrets = secrets("ours");
+    Credentials both = secrets.issue(List.of("localhost"));
+    NettyNetwork caller = node(1, both);
+    CompletableFuture<Integer> answer = new CompletableFuture<>();
+    var call = slowCall(caller, 2, node(2, both), answer);
+
+    both.use(secrets.certificates(List.of("localhost")));
+    Thread.sleep(NettyNetwork.DISTRUST_MILLIS + 1000);
+    answer.complete(7);
+
+    assertThat(await(call)).isEqualTo(7);
+    assertThat(caller.suspects(2)).isFalse();
+  }
+
+  /** Returns once the call has arrived. */
+  private static CompletableFuture<Integer> slowCall(
+      NettyNetwork caller, int id, NettyNetwork callee, CompletableFuture<Integer> answer) {
+    CompletableFuture<Boolean> arrived = new CompletableFuture<>();
+    callee.serve(
+        Linger.class,
+        Runnable::run,
+        (_, _) -> {
+          arrived.complete(true);
+          return answer;
+        });
+    var call = caller.call(id, new Linger(), PATIENCE_MILLIS);
+    await(arrived);
+    return call;
   }
 
   @Test
