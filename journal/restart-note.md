@@ -37,6 +37,18 @@ No history lost an entry under the whole rule:
 The test runs smaller bounds than these. Neither is a proof for all sizes, and the random histories are weak: 60,000 missed the loss without the others' word.
 The model also leaves out `give-up`, snapshots, sole voters and pairs. The last two do not use the note.
 
+## A note that comes back
+
+Two histories with one older node still elected a leader that lacked entries. Both came with the note, and `RestartNoteTest` replays them on real voters. The model has neither.
+
+| History | Remedy |
+|---|---|
+| 1 stops, and its machine is saved with its memory. It starts on 2's word while 3 is cut off, and they commit. The machine is resumed, and 1 starts on 3's word. | The note names its witnesses, and a second survey tells them of the successor before it votes. |
+| A running voter's folder and note are copied, and put back after it has stopped. | The note holds its file's inode number, and is void if the file's times were set. |
+
+To 1 and 3, the first history looks as if 2 had simply failed while 1 was stopped. So no safe rule lets either of the two others vouch alone, and one of those failures must mean a wait.
+Comparing clocks across the stop would have let time decide safety. A resumed *process* was never found out, with or without a note.
+
 ## What it costs
 
 Each voter rewrites the note once for an append or a commit. With nine incarnations that took 2.2 to 4.1 µs. One client's single-row inserts do not show it
@@ -51,7 +63,7 @@ Each voter rewrites the note once for an append or a commit. With nine incarnati
 
 | Choice | Why |
 |---|---|
-| The successor raises its incarnation by the least step | A virtual machine's snapshot often includes its memory. If it was taken while the node was stopped, folder and note would match for ever after. Now whoever has heard of the next start voids the note. |
+| The successor raises its incarnation by the least step | A virtual machine's snapshot often includes its memory. If it was taken while the node was stopped, folder and note would match for ever after. Whoever has heard of the next start voids the note. |
 | A leader notes what it has committed, not what it has sent | Entries that it has sent may not be on its own disk yet, so a kill would often leave a folder that does not match. |
 | A plain write, not a mapping | A mapping of a full `/dev/shm` kills the process, and a kill between two stores would tear the note. |
 | A restarted voter does not vouch | Both notes may be outdated. Two of three that restart together therefore still wait. |

@@ -21,14 +21,20 @@ import java.util.Set;
 final class NoteFile implements Closeable {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final String LINK = ".folder";
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
 
   /** Not a channel, which would close if Ratis interrupted a thread that writes. */
   private final RandomAccessFile file;
 
-  private NoteFile(RandomAccessFile file) {
+  private final long inode;
+  private final boolean backdated;
+
+  private NoteFile(RandomAccessFile file, Path path) throws IOException {
     this.file = file;
+    inode = (Long) Files.getAttribute(path, "unix:ino");
+    backdated = !Files.getLastModifiedTime(path).equals(Files.getAttribute(path, "unix:ctime"));
   }
 
   static NoteFile open(NodePaths paths, long identity) throws IOException {
@@ -48,7 +54,7 @@ final class NoteFile implements Closeable {
       }
       Files.deleteIfExists(notes.resolve(name + LINK));
       Files.createSymbolicLink(notes.resolve(name + LINK), paths.data().toAbsolutePath());
-      return new NoteFile(file);
+      return new NoteFile(file, notes.resolve(name));
     } catch (IOException failure) {
       file.close();
       throw failure;
@@ -66,22 +72,22 @@ final class NoteFile implements Closeable {
     }
   }
 
-  /** Empty if nothing has been written. */
+  /** Empty if nothing has been written, or if a copy has been put in the file's place. */
   byte[] read() throws IOException {
-    long room = file.length() - Integer.BYTES;
-    if (room < 0) {
+    long room = file.length() - HEADER_BYTES;
+    file.seek(0);
+    if (room < 0 || backdated || file.readLong() != inode) {
       return new byte[0];
     }
-    file.seek(0);
     byte[] content = new byte[(int) Math.clamp(file.readInt(), 0, room)];
     file.readFully(content);
     return content;
   }
 
   void write(byte[] content) throws IOException {
-    ByteBuffer counted = ByteBuffer.allocate(Integer.BYTES + content.length);
+    ByteBuffer counted = ByteBuffer.allocate(HEADER_BYTES + content.length);
     file.seek(0);
-    file.write(counted.putInt(content.length).put(content).array());
+    file.write(counted.putLong(inode).putInt(content.length).put(content).array());
   }
 
   /** It needs no room. */

@@ -19,7 +19,12 @@ import winnow.cluster.raft.LogStatus.Trust;
  * thread.
  */
 final class RestartNote {
-  record Noted(Incarnation own, Map<Integer, Incarnation> known, long term, LogEnd end) {}
+  record Noted(
+      Incarnation own,
+      Map<Integer, Incarnation> known,
+      long term,
+      LogEnd end,
+      Witnesses witnesses) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RestartNote.class);
   private static final Envelope<Noted> FORMAT = new Envelope<>("restart note", 1, Noted.class);
@@ -33,6 +38,7 @@ final class RestartNote {
   private Map<Integer, Incarnation> known = Map.of();
   private long term;
   private LogEnd end = LogEnd.EMPTY;
+  private Witnesses witnesses = Witnesses.NONE;
 
   /** Takes over the note of this member's last process here, and what that had heard. */
   static RestartNote open(NodePaths paths, long identity, Incarnations incarnations) {
@@ -57,6 +63,7 @@ final class RestartNote {
       known = noted.known();
       term = noted.term();
       end = noted.end();
+      witnesses = noted.witnesses();
     }
   }
 
@@ -69,6 +76,24 @@ final class RestartNote {
             && files.end().reaches(end)
         ? noted.own()
         : null;
+  }
+
+  synchronized Witnesses witnesses() {
+    return witnesses;
+  }
+
+  synchronized void name(Witnesses chosen) {
+    if (!chosen.equals(witnesses)) {
+      witnesses = chosen;
+      update();
+    }
+  }
+
+  /** Before anybody hears of the successor, or a kill would leave a note that it outranks. */
+  synchronized void passTo(Incarnation successor) {
+    if (noted != null) {
+      write(successor);
+    }
   }
 
   /** The voter has become current. */
@@ -122,7 +147,7 @@ final class RestartNote {
   }
 
   private void write(Incarnation own) {
-    noted = new Noted(own, known, term, end);
+    noted = new Noted(own, known, term, end, witnesses);
     try {
       if (file != null) {
         file.write(FORMAT.seal(noted));

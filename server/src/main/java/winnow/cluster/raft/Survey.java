@@ -152,6 +152,10 @@ final class Survey {
         && end().index() >= committed;
   }
 
+  boolean hasHeard(Witnesses witnesses) {
+    return witnesses.suffice(atLeast(Trust.CURRENT));
+  }
+
   /**
    * The floor for an operator who accepts damage, if this voter is the one to go on alone. That
    * takes an answer from every voter, and too few logs for an election: a voter without a log knows

@@ -81,6 +81,7 @@ final class Surveyor {
   /** The floor that a matching {@link RestartNote} gives, once it is confirmed. */
   private @Nullable Floor noted;
 
+  private Witnesses witnesses = Witnesses.NONE;
   private long committed = -1;
   private long begunAtMillis;
   private long complainAtMillis;
@@ -158,8 +159,12 @@ final class Surveyor {
     return survey != null;
   }
 
-  void begin(LogStatus own, boolean matchesNote) {
-    noted = matchesNote ? new Floor(own.term(), own.end()) : null;
+  /**
+   * @param ofNote none unless the files match a {@link RestartNote}
+   */
+  void begin(LogStatus own, Witnesses ofNote) {
+    noted = new Floor(own.term(), own.end());
+    witnesses = ofNote;
     Survey begun = new Survey(roster.self(), own);
     survey = begun;
     answeredUnder.clear();
@@ -292,7 +297,7 @@ final class Surveyor {
     }
     Optional<Floor> floor =
         Optional.ofNullable(noted)
-            .filter(_ -> polled.confirmsNote(knownCommitted()))
+            .filter(_ -> polled.hasHeard(witnesses) && polled.confirmsNote(knownCommitted()))
             .or(() -> polled.floor(knownCommitted(), !strangers().isEmpty()));
     if (floor.isEmpty() && acceptsDamage && strangers().isEmpty()) {
       floor = polled.floorOfSurvivor();

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,14 +151,14 @@ final class Voter {
     if (predecessor != null && !predecessor.isGone()) {
       return CompletableFuture.completedFuture(predecessor.obey(names));
     }
-    if (!pairWatch.isBusy()) {
-      return CompletableFuture.completedFuture(surveyor.obey(names));
-    }
     if (names.isEmpty()) {
-      return CompletableFuture.completedFuture(pairWatch.absentees());
+      return CompletableFuture.completedFuture(
+          pairWatch.isBusy() ? pairWatch.absentees() : surveyor.obey(names));
     }
-    pairWatch.absentees().requireAwaited(names);
-    surveyAfresh();
+    if (pairWatch.isBusy()) {
+      pairWatch.absentees().requireAwaited(names);
+      surveyAfresh();
+    }
     surveyor.obey(names);
     CompletableFuture<Absentees> left = new CompletableFuture<>();
     tellWhoIsLeft(left);
@@ -241,6 +242,7 @@ final class Voter {
     return loop.submit(
         () -> {
           closed = true;
+          nameWitnesses();
           stop();
           surveyor.close();
           note.close();
@@ -339,10 +341,21 @@ final class Voter {
       note.begin(running.incarnation(), floor);
       trust = Trust.CURRENT;
       surveyor.finish();
+      nameWitnesses();
     }
     running.setBelowFloor(trust != Trust.CURRENT);
     if (trust == Trust.CURRENT) {
       running.syncedEnd().ifPresent(end -> promised = end);
+    }
+  }
+
+  private void nameWitnesses() {
+    RatisServer running = server;
+    if (running != null && trust == Trust.CURRENT) {
+      int leader = running.leader().orElse(self);
+      IntPredicate runs =
+          id -> !host.network().suspects(id) && (id == leader || roster.cluster().isUp(id));
+      note.name(note.witnesses().renewed(running.voters(), self, id -> id == leader, runs));
     }
   }
 
@@ -376,7 +389,7 @@ final class Voter {
       forgetPromises();
       incarnations.claim(host);
     }
-    surveyor.begin(own, inherits);
+    surveyor.begin(own, inherits ? note.witnesses() : Witnesses.NONE);
   }
 
   private void forgetPromises() {
@@ -396,14 +409,20 @@ final class Voter {
     if (server != null) {
       return;
     }
+    if (inherits) {
+      inherits = false;
+      note.passTo(incarnations.own().next());
+      incarnations.succeed();
+      if (!note.witnesses().equals(Witnesses.NONE)) {
+        // A second survey tells them that the note is used, before anything is promised.
+        surveyor.begin(own, note.witnesses());
+        return;
+      }
+    }
     boolean behind = !own.end().reaches(floor.end());
     if (behind) {
       LOG.info("This voter's log ends at {}, below its floor at {}", own.end(), floor.end());
       note.erase();
-    }
-    if (inherits) {
-      inherits = false;
-      incarnations.succeed();
     }
     // The others can elect a leader without it, and it may have led a while on its own.
     boolean outgrown =
@@ -477,6 +496,7 @@ final class Voter {
     }
     restIfTroubled();
     watchPair();
+    nameWitnesses();
     boolean votes = votes(roster.cluster().member(self));
     if (server == null && votes) {
       wake();
@@ -545,7 +565,7 @@ final class Voter {
 
   private void surveyAgain(LogStatus own) {
     if (server != null && trust != Trust.CURRENT && !surveyor.isBusy()) {
-      surveyor.begin(own, false);
+      surveyor.begin(own, Witnesses.NONE);
     }
   }
 

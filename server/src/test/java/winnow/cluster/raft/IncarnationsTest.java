@@ -63,7 +63,7 @@ class IncarnationsTest {
     first.stop();
     tell(second, leader, Map.of(id, OF_COPY));
 
-    List.of(leader, second).forEach(TestNode::stop);
+    List.of(leader, second).forEach(TestNode::powerOff);
     cluster.nodes.forEach(TestNode::start);
 
     await("its vote", () -> first.serves() && first.isCurrent());

@@ -92,9 +92,7 @@ class RestartNoteTest {
   @ValueSource(booleans = {true, false})
   void aSnapshotOfTheMachineWithItsMemoryWaits(boolean rebootedSince) {
     follower.stop();
-    Path folder = follower.backUp();
-    Path memory = folder.resolveSibling("memory");
-    TestNode.copy(follower.memory(), memory);
+    Runnable resume = follower.snapshotMachine();
     if (rebootedSince) {
       follower.powerOff();
     }
@@ -105,11 +103,42 @@ class RestartNoteTest {
     third.setCutOff(true);
     long version = write(follower, 3);
     List.of(leader, follower).forEach(TestNode::powerOff);
-    follower.restore(folder);
-    TestNode.copy(memory, follower.memory());
+    resume.run();
     third.setCutOff(false);
 
     assertWaitsFor(leader, follower, version);
+  }
+
+  @Test
+  void itAlsoWaitsIfTheVoterAtHandMissedTheLaterStart() {
+    follower.stop();
+    Runnable resume = follower.snapshotMachine();
+    third.setCutOff(true);
+    follower.start();
+    long version = write(follower, 3);
+    List.of(leader, follower).forEach(TestNode::powerOff);
+    resume.run();
+    third.setCutOff(false);
+
+    assertWaitsFor(leader, follower, version);
+  }
+
+  /** As by a backup of all the machine's files, which is put back without a reboot. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--archive", "--backup"})
+  void aNoteThatIsCopiedBackIsNone(String how) throws Exception {
+    Path copy = Files.copy(follower.note(), follower.folder.resolveSibling("note"));
+    Path old = follower.backUp();
+    leader.setCutOff(true);
+    await("an heir", () -> follower.leads() || third.leads());
+    long version = write(third, 3);
+    List.of(follower, third).forEach(TestNode::stop);
+    follower.restore(old);
+    Process cp = new ProcessBuilder("cp", how, copy.toString(), follower.note().toString()).start();
+    assertThat(cp.waitFor()).isZero();
+    leader.setCutOff(false);
+
+    assertWaitsFor(third, follower, version);
   }
 
   @Test
@@ -117,9 +146,9 @@ class RestartNoteTest {
     third.stop();
     long version = write(leader, 1);
     follower.stop();
-    byte[] bytes = Files.readAllBytes(noteOf(follower));
+    byte[] bytes = Files.readAllBytes(follower.note());
     bytes[bytes.length / 2] ^= 1;
-    Files.write(noteOf(follower), bytes);
+    Files.write(follower.note(), bytes);
 
     assertWaitsFor(third, follower, version);
   }
@@ -130,7 +159,7 @@ class RestartNoteTest {
     long version = write(leader, 1);
     follower.stop();
     Files.setPosixFilePermissions(
-        noteOf(follower).getParent(), PosixFilePermissions.fromString("rwxrwxrwx"));
+        follower.note().getParent(), PosixFilePermissions.fromString("rwxrwxrwx"));
 
     assertWaitsFor(third, follower, version);
   }
@@ -158,10 +187,6 @@ class RestartNoteTest {
 
   private Map<Integer, Incarnation> knownTo(TestNode node) {
     return leader.call(node, new LogClaim.Ask()).known();
-  }
-
-  private static Path noteOf(TestNode node) throws IOException {
-    return notesIn(node.memory()).getFirst();
   }
 
   private static List<Path> notesIn(Path memory) throws IOException {

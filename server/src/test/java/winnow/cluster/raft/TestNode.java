@@ -1,6 +1,7 @@
 package winnow.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -185,6 +186,27 @@ public final class TestNode {
     boots++;
   }
 
+  /** Of the folder and the machine's memory, whose files come back as the same ones. */
+  Runnable snapshotMachine() {
+    Path disk = backUp();
+    int boot = boots;
+    Path note = note();
+    byte[] noted = assertDoesNotThrow(() -> Files.readAllBytes(note));
+    return () -> {
+      restore(disk);
+      boots = boot;
+      assertDoesNotThrow(() -> Files.write(note, noted));
+    };
+  }
+
+  Path note() {
+    try (Stream<Path> files = Files.walk(memory())) {
+      return files.filter(Files::isRegularFile).findFirst().orElseThrow();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   VoterRecord record() {
     return openRecord;
   }
@@ -338,7 +360,7 @@ public final class TestNode {
   }
 
   /** A running node may rename a file in the meantime. */
-  static void copy(Path from, Path to) {
+  private static void copy(Path from, Path to) {
     try {
       Files.copy(from, to);
       for (String name : Objects.requireNonNullElse(from.toFile().list(), new String[0])) {
