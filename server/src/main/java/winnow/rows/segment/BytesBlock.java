@@ -23,9 +23,17 @@ final class BytesBlock {
   static final byte WORDS = 1;
   static final byte PACKED = 2;
 
+  private static final int LEAST_ROWS_IN_PASSES = 16;
+
+  /**
+   * Values are filled in word by word, so many bytes at a time that they stay in the nearest cache.
+   */
+  private static final int CACHED_BYTES = 24 << 10;
+
   private final Selection rows;
   private final int[] starts;
   private byte[] data = {};
+  private long[] unpacked = {};
   private boolean @Nullable [] nulls;
 
   /** Prepares to collect these rows, which the calls of {@link #add} then cover in order. */
@@ -55,7 +63,17 @@ final class BytesBlock {
       slices.need(0, block.length);
       copyPacked(block, header.end() + 1, first, blockRows, from, to);
     } else {
-      copyWords(slices, header.end() + 1, first, blockRows, header.isConstant(), from, to);
+      int step = Math.ceilDiv(to - from, 1 + (starts[to] - starts[from]) / CACHED_BYTES);
+      for (int at = from; at < to; at += step) {
+        copyWords(
+            slices,
+            header.end() + 1,
+            first,
+            blockRows,
+            header.isConstant(),
+            at,
+            Math.min(to, at + step));
+      }
     }
   }
 
@@ -132,17 +150,32 @@ final class BytesBlock {
     for (int i = from; i < to && !isConstant; i++) {
       shortest = Math.min(shortest, places[i + 1] - places[i]);
     }
+    boolean isDense =
+        offsets[to - 1] - offsets[from] < (to - from) * (Chunk.SLICE_BYTES / Long.BYTES);
+    int together = isDense ? to - from : 1;
     int[] words = locateWords(slices, start, blockRows);
     for (int word = words.length - 1; word >= 0; word--) {
       WordPacking packing = WordPacking.get(block, words[word]);
       int packed = words[word] + WordPacking.BYTES;
       int width = packing.width();
       int skipped = word * Long.BYTES;
-      for (int i = from; !slices.isWhole() && i < to; i++) {
-        int row = offsets[i] - first;
-        slices.need(packed + row * width / Byte.SIZE, packed + BitPacking.bytesFor(row + 1, width));
+      for (int i = from; !slices.isWhole() && i < to; i += together) {
+        slices.need(
+            packed + (offsets[i] - first) * width / Byte.SIZE,
+            packed + BitPacking.bytesFor(offsets[i + together - 1] - first + 1, width));
       }
-      if (isEven && skipped < length && width > 0) {
+      if (to - from >= LEAST_ROWS_IN_PASSES
+          && width > 0
+          && (packing.hex() != 0 || !BitPacking.WIDE)) {
+        long[] values = unpack(block, packed, packing, first, from, to);
+        if (skipped < shortest) {
+          Words.store(values, to - from, out, places, from, skipped);
+        } else {
+          storeEnds(values, skipped, from, to);
+        }
+        continue;
+      }
+      if (isEven && skipped < length && width > 0 && packing.hex() == 0) {
         int bit = (offsets[from] - first) * width;
         copyEven(block, packed, bit, packing, places[from] + skipped, length, to - from);
         continue;
@@ -168,23 +201,51 @@ final class BytesBlock {
     }
   }
 
-  /** One word of consecutive rows of one length. Plain words skip most of the work. */
+  /**
+   * One word of some rows, by {@link Words}. Without the optimising compiler, {@link Long#expand}
+   * takes several times as long.
+   */
+  private long[] unpack(
+      byte[] block, int packed, WordPacking packing, int first, int from, int to) {
+    unpacked = unpacked.length < to - from ? new long[to - from] : unpacked;
+    long[] words = unpacked;
+    int[] offsets = rows.offsets();
+    int width = packing.width();
+    boolean wide =
+        BitPacking.WIDE
+            && width <= WideUnpacking.MAX_LONG_BITS
+            && offsets[to - 1] - offsets[from] == to - 1 - from
+            && WideUnpacking.UNPACK_LONGS.isDone();
+    int bit = packed * Byte.SIZE + (offsets[from] - first) * width;
+    int done = wide ? WideUnpacking.unpack(block, bit, width, 0, 1, words, 0, to - from) : 0;
+    for (int i = from + done; i < to; i++) {
+      words[i - from] = BitPacking.bitsAt(block, packed, (offsets[i] - first) * width);
+    }
+    packing.unpackAll(words, to - from);
+    return words;
+  }
+
+  /** Leaves out the words of values that end before them. */
+  private void storeEnds(long[] words, int skipped, int from, int to) {
+    int[] places = starts;
+    byte[] out = data;
+    for (int i = from; i < to; i++) {
+      if (places[i] + skipped < places[i + 1]) {
+        BitPacking.putWord(out, places[i] + skipped, words[i - from]);
+      }
+    }
+  }
+
+  /** One word without hex digits, of consecutive rows of one length. */
   private void copyEven(
       byte[] block, int packed, int bit, WordPacking packing, int at, int length, int count) {
     byte[] out = data;
     int width = packing.width();
     long varying = packing.varying();
-    if (packing.hex() == 0) {
-      long fixed = packing.template() & ~varying;
-      for (int i = 0; i < count; i++) {
-        long bits = BitPacking.bitsAt(block, packed, bit + i * width);
-        BitPacking.putWord(out, at + i * length, fixed | Long.expand(bits, varying));
-      }
-    } else {
-      for (int i = 0; i < count; i++) {
-        long bits = BitPacking.bitsAt(block, packed, bit + i * width);
-        BitPacking.putWord(out, at + i * length, packing.unpack(bits));
-      }
+    long fixed = packing.template() & ~varying;
+    for (int i = 0; i < count; i++) {
+      long bits = BitPacking.bitsAt(block, packed, bit + i * width);
+      BitPacking.putWord(out, at + i * length, fixed | Long.expand(bits, varying));
     }
   }
 

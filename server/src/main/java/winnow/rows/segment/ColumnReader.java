@@ -205,7 +205,10 @@ final class ColumnReader {
             addCoded(readLongs(Selection.of(offsets, to - from), Supply.FRESH), values, from);
           } else {
             int span = rows.offsets()[to - 1] - rows.offsets()[from];
-            Slices bytes = in.borrow(block.chunk(), Math.min(to - from, 1 + span / NEIGHBOURS));
+            int filled = (int) ((long) block.chunk().slices() * (to - from) / block.rows());
+            Slices bytes =
+                in.borrow(
+                    block.chunk(), Math.max(filled, Math.min(to - from, 1 + span / NEIGHBOURS)));
             values.add(bytes, block.first(), block.rows(), from, to);
           }
         });
