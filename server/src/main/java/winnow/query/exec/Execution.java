@@ -56,6 +56,11 @@ public final class Execution implements AutoCloseable {
     return new Execution(context, own, winners, tables);
   }
 
+  /** Whether a join with broadcast rows spills, and so yields nothing until its input ends. */
+  public boolean spillsSmallSide() {
+    return tables.lacksRoom();
+  }
+
   /**
    * The plan with its parameters filled in, its constant expressions computed, and no aggregate
    * left with DISTINCT or ORDER BY. Only bound plans may be split or run.

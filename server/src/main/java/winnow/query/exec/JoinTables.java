@@ -2,9 +2,11 @@ package winnow.query.exec;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,11 @@ final class JoinTables {
 
   /** By the joins' right sides, which stay the same objects in plans that are made of theirs. */
   private final IdentityHashMap<Plan, Built> tables = new IdentityHashMap<>();
+
+  /** The sides for whose tables there was no room when that was last tried. */
+  private final Set<Plan> refused = Sets.newIdentityHashSet();
+
+  private volatile boolean lacksRoom;
 
   JoinTables(Scratch scratch) {
     this.scratch = scratch;
@@ -53,15 +60,22 @@ final class JoinTables {
       if (built == null) {
         JoinTable table = build.get();
         if (table == null) {
+          refused.add(join.right());
           return null;
         }
+        refused.remove(join.right());
         built = new Built(table, new ArrayDeque<>());
         tables.put(join.right(), built);
       }
       return built.idle.isEmpty() ? new JoinTable(built.table) : built.idle.pop();
     } finally {
+      lacksRoom = !refused.isEmpty();
       building.unlock();
     }
+  }
+
+  boolean lacksRoom() {
+    return lacksRoom;
   }
 
   void giveBack(Plan.Join join, JoinTable view) {

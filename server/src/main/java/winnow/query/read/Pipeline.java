@@ -91,6 +91,13 @@ final class Pipeline {
     return joinsWideRows() ? Vectors.rowsPerBatch(joinedBytes) : Segment.WINDOW_ROWS;
   }
 
+  /** What these scanned rows may add to the page only after their scan has paused. */
+  long heldBackBytes(Batch scanned) {
+    return execution.spillsSmallSide() && (joinsWideRows() || !aggregates())
+        ? Vectors.heapBytes(scanned) + scanned.rows() * joinedBytes
+        : 0;
+  }
+
   private static boolean isCostly(Plan node) {
     return Stride.isNeededFor(node.exprs())
         || node.children().stream().anyMatch(Pipeline::isCostly);

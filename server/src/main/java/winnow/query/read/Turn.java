@@ -16,6 +16,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
+import winnow.query.exec.Streams;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
@@ -74,6 +75,7 @@ final class Turn {
 
     Totaling.@Nullable Feeder feeder;
     long reportedBytes;
+    long heldBackBytes;
     long stepMillis;
     int scans;
 
@@ -104,12 +106,18 @@ final class Turn {
       }
     }
 
+    Batch countHeldBack(Batch scanned) {
+      heldBackBytes += hopesForShortRows ? 0 : pipeline.heldBackBytes(scanned);
+      return scanned;
+    }
+
     boolean mustStop() {
       long now = shared.host().nowMillis();
       watch.noteProgress(now);
       return cancelled
           || fillsPage()
           || pipeline.isFull()
+          || heldBackBytes >= request.pageBytes()
           || watch.isAside()
           || now - stepMillis
               >= (scheduler.isInTheWay(kind.priority()) ? SLICE_MILLIS : STEP_MILLIS);
@@ -321,8 +329,11 @@ final class Turn {
 
   private void scan(Worker worker, Morsel morsel) {
     worker.scans++;
+    worker.heldBackBytes = 0;
     pipeline.feed(
-        morsel.until(worker::mustStop, worker.best, worker.supply, worker.pace),
+        Streams.map(
+            morsel.until(worker::mustStop, worker.best, worker.supply, worker.pace),
+            worker::countHeldBack),
         worker.sink,
         worker::checkOverrun);
     worker.interrupted = morsel.wasCutShort() ? morsel : null;
