@@ -2,6 +2,7 @@ package winnow.query.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableList;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -134,13 +135,19 @@ public sealed interface Expr {
   }
 
   default List<Expr> operands() {
-    List<Expr> operands = new ArrayList<>();
-    mapOperands(
-        operand -> {
-          operands.add(operand);
-          return operand;
-        });
-    return operands;
+    Effort.tick();
+    return switch (this) {
+      case Ref _, Literal _, Untyped _, UntypedParameter _, Parameter _ -> List.of();
+      case Call call -> call.arguments();
+      case Cast cast -> List.of(cast.operand());
+      case Case choice ->
+          ImmutableList.<Expr>builder()
+              .addAll(choice.conditions())
+              .addAll(choice.results())
+              .add(choice.otherwise())
+              .build();
+      case In in -> ImmutableList.<Expr>builder().add(in.operand()).addAll(in.list()).build();
+    };
   }
 
   /** A copy with each direct operand replaced. */
@@ -171,11 +178,17 @@ public sealed interface Expr {
   /** The indexes of the columns that it reads. */
   default BitSet columns() {
     BitSet columns = new BitSet();
+    addColumnsTo(columns);
+    return columns;
+  }
+
+  private void addColumnsTo(BitSet columns) {
     if (this instanceof Ref ref) {
       columns.set(ref.index());
     }
-    operands().forEach(operand -> columns.or(operand.columns()));
-    return columns;
+    for (Expr operand : operands()) {
+      operand.addColumnsTo(columns);
+    }
   }
 
   static List<Expr> map(List<Expr> exprs, UnaryOperator<Expr> change) {
