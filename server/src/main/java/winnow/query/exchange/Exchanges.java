@@ -4,10 +4,13 @@ import io.micrometer.core.instrument.Counter;
 import java.util.function.IntSupplier;
 import winnow.base.host.Host;
 import winnow.base.host.Setting;
+import winnow.base.row.Type;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Workspace;
+import winnow.query.exec.vector.RankedKeys;
+import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
 import winnow.query.read.Reads;
 import winnow.query.schedule.ReaderCores;
@@ -20,7 +23,7 @@ public final class Exchanges {
   private static final long CACHED_ROWS = 40_000;
 
   /** With many nodes, buckets grow so that each fetch repays its messages, up to a point. */
-  private static final long ROWS_PER_FETCH = 12_000;
+  private static final long ROWS_PER_FETCH = 24_000;
 
   private static final long ROWS_PER_BUCKET = 200_000;
 
@@ -35,13 +38,35 @@ public final class Exchanges {
 
   private static final long ROWS_PER_NODE = 100_000;
 
+  /** The numbers above are for rows of up to so many words. */
+  private static final int WORDS_PER_ROW = 32;
+
+  private static final int WORDS_PER_TEXT = 3;
+
+  /** How many ordinary rows each row of a plan counts for, so that a bucket fits in memory. */
+  static int weightOfRow(Plan plan) {
+    int words =
+        plan.types().stream()
+            .mapToInt(type -> type.form() == Type.Form.BYTES ? WORDS_PER_TEXT : 1)
+            .sum();
+    return Math.max(1, words / WORDS_PER_ROW);
+  }
+
   /** What all of a node's exchanges use. */
   record Shared(
       Host host, Ledger ledger, Reads reads, int threads, long poolBytes, Counter retries) {
-    /** Equally many for each thread of the nodes that are used, of these. */
-    int bucketsFor(long rows, int nodes) {
+    /**
+     * Equally many for each thread of the nodes that are used, of these.
+     *
+     * @param joinsByIntegers consecutive keys need no hashing while each bucket has a fair share of
+     *     their range
+     */
+    int bucketsFor(long rows, int nodes, boolean joinsByIntegers) {
       long all = threads * Math.min(nodes, Math.max(FEW_NODES, rows / ROWS_PER_NODE));
-      long bucketRows = Math.clamp(nodes * ROWS_PER_FETCH, CACHED_ROWS, ROWS_PER_BUCKET);
+      long bucketRows =
+          joinsByIntegers && rows < RankedKeys.MAX_BITS_PER_ROW * ROWS_PER_BUCKET
+              ? ROWS_PER_BUCKET
+              : Math.clamp(nodes * ROWS_PER_FETCH, CACHED_ROWS, ROWS_PER_BUCKET);
       long wanted =
           Math.max(
               Math.min(rows / bucketRows, MANY_BUCKETS),
@@ -49,8 +74,9 @@ public final class Exchanges {
       return Math.toIntExact(Math.max(1, Math.ceilDiv(wanted, all)) * all);
     }
 
-    int bucketsFor(long rows) {
-      return bucketsFor(rows, new Partners(ledger, host.network()).reducers(0).size());
+    int bucketsFor(long rows, boolean joinsByIntegers) {
+      return bucketsFor(
+          rows, new Partners(ledger, host.network()).reducers(0).size(), joinsByIntegers);
     }
   }
 
@@ -87,7 +113,7 @@ public final class Exchanges {
 
   /** Enough buckets for every thread, and for each to fit in memory. */
   public int bucketsFor(long rows) {
-    return shared.bucketsFor(rows);
+    return shared.bucketsFor(rows, false);
   }
 
   /**

@@ -75,7 +75,7 @@ final class Job implements AutoCloseable {
       Fragment own = new Fragment(stage.plan(), fragment.bindings(), fragment.inputs());
       Map<Integer, Step.Work> shares = new TreeMap<>();
       if (stage.scan() == null) {
-        shares.putAll(divide(stage, stage.spread() == null ? firstBucket : 0));
+        shares.putAll(divide(stage, stages, stage.spread() == null ? firstBucket : 0));
       } else {
         partners
             .shares(scans.apply(stage.scan()))
@@ -107,11 +107,17 @@ final class Job implements AutoCloseable {
   }
 
   /** Buckets were counted by an estimate. Now the rows are known, and thin buckets are joined. */
-  private Map<Integer, Step.OnBuckets> divide(Stage stage, int firstBucket) {
+  private Map<Integer, Step.OnBuckets> divide(Stage stage, List<Stage> stages, int firstBucket) {
     Set<Integer> inputs = stage.inputs();
-    long rows = inputs.stream().mapToLong(stageRows::get).max().orElse(0);
+    long rows =
+        inputs.stream()
+            .mapToLong(
+                input -> stageRows.get(input) * Exchanges.weightOfRow(stages.get(input).plan()))
+            .max()
+            .orElse(0);
     List<Span> all =
-        new Span(firstBucket, bucketCount).split(shared.bucketsFor(rows, reducers.size()));
+        new Span(firstBucket, bucketCount)
+            .split(shared.bucketsFor(rows, reducers.size(), stage.joinsByIntegers()));
     int nodes =
         Math.min(
             reducers.size(),

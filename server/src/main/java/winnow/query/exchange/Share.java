@@ -199,7 +199,9 @@ final class Share {
     long wanted =
         Math.min(
             Math.min(MAX_BUFFER_BYTES, poolBytes / 16),
-            BUFFER_BYTES_PER_BUCKET * stage.bucketCount());
+            BUFFER_BYTES_PER_BUCKET
+                * stage.bucketCount()
+                * Exchanges.weightOfRow(stage.fragment().plan()));
     long bufferBytes =
         spread != null && wanted > least && buffers.tryResizeIfPlenty(wanted) ? wanted : least;
     RowStore store =

@@ -77,9 +77,15 @@ public final class ShuffledRows implements Batches {
   }
 
   private int chooseBucketCount() {
+    int weight =
+        stages.stream()
+            .filter(stage -> stage.spread() != null)
+            .mapToInt(stage -> Exchanges.weightOfRow(stage.plan()))
+            .max()
+            .orElse(1);
     return stages.getFirst().spread() instanceof Spread.ByRange ranges
         ? ranges.bounds().size() + 1
-        : shared.bucketsFor(likelyRows);
+        : shared.bucketsFor(likelyRows * weight, stages.stream().anyMatch(Stage::joinsByIntegers));
   }
 
   private @Nullable Batches nextBucket() {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.query.exec.vector.RankedKeys;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Spread;
 
@@ -48,6 +49,18 @@ record Stage(Plan plan, @Nullable Spread spread, Plan.@Nullable Scan scan) {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
+  }
+
+  /** Whether it joins two shuffled sides by integers or times. */
+  boolean joinsByIntegers() {
+    return joinsByIntegers(plan);
+  }
+
+  private static boolean joinsByIntegers(Plan plan) {
+    return (plan instanceof Plan.Join join
+            && inputsOf(join.right()).findAny().isPresent()
+            && join.keys().stream().allMatch(key -> RankedKeys.suit(key.right().type())))
+        || plan.children().stream().anyMatch(Stage::joinsByIntegers);
   }
 
   /** The numbers of the stages that it reads. */

@@ -67,7 +67,7 @@ sealed interface JoinKeys {
   record Ranked(int leading, RankedKeys ranks, Map<Integer, long[]> others) implements JoinKeys {
     private static @Nullable Ranked of(List<Batch> pieces, List<Plan.JoinKey> keys, int[] ids) {
       List<Type> types = types(keys);
-      if (!types.stream().allMatch(type -> type.kind().isInteger() || type.kind().isTime())) {
+      if (!types.stream().allMatch(RankedKeys::suit)) {
         return null;
       }
       Batch right = Vectors.columns(VectorAppender.concat(pieces, types), 0, keys.size());

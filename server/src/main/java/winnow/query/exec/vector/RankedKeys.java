@@ -3,6 +3,7 @@ package winnow.query.exec.vector;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
 import winnow.base.row.LongColumn;
+import winnow.base.row.Type;
 
 /**
  * Numbers a fixed set of longs by their order, through a bit for each value in their range. It
@@ -10,7 +11,7 @@ import winnow.base.row.LongColumn;
  * any thread may read it.
  */
 public final class RankedKeys {
-  private static final int MAX_BITS_PER_ROW = 128;
+  public static final int MAX_BITS_PER_ROW = 128;
   private static final int FEW_BITS = 1 << 12;
 
   private final long low;
@@ -37,6 +38,10 @@ public final class RankedKeys {
       before += Long.bitCount(words[at]);
     }
     this.size = before;
+  }
+
+  public static boolean suit(Type type) {
+    return type.kind().isInteger() || type.kind().isTime();
   }
 
   /** Null if the values lie too far apart, or there is none. NULLs are left out. */
