@@ -178,7 +178,7 @@ final class HashJoin {
           held.rows() == batch.rows()
               ? Vectors.rowBytes(Vectors.columns(batch, 0, plan.keys().size())) * batch.rows()
               : held.sizeBytes();
-      if (!lasting.tryResize(tableBytes(copied, held.rows()))) {
+      if (!lasting.tryHold(tableBytes(copied, held.rows()))) {
         lasting.close();
         return null;
       }
