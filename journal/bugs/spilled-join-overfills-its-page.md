@@ -1,4 +1,4 @@
-# Open: a join that spills on a holder can be refused for wide rows
+# A join that spilled on a holder was refused for wide rows
 
 **Found by** the tester of short memory (a model). 0.4.0 has it.
 
@@ -6,6 +6,6 @@
 
 **Cause**, by reading. A page ends only between scanned batches, and such a join reads all of them before it yields a row. Spilled groups are also read back before their memory is reserved.
 
-**No fix was tried.**
+**Fix.** A small side spills only when the pool has no room for its table. The scan then pauses once its rows could fill the page, and the join yields them. Each such step spills the side anew, unless there is room by then.
 
-**Test.** `SpilledWideJoinTest`, as a known bug.
+**Test.** `SpilledWideJoinTest`, whose side has keys too large for the pool. Without the pause, its first case fails with `53200`.
