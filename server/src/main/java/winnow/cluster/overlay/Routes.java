@@ -1,8 +1,11 @@
 package winnow.cluster.overlay;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.base.host.Host;
@@ -11,6 +14,7 @@ import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Member;
 
 /**
  * The ways from this node to the others. In a small cluster every node links to every other. In a
@@ -167,5 +171,15 @@ public final class Routes {
       seating = known;
     }
     return known;
+  }
+
+  /** The worker that all nodes choose for a hash. One that fails moves only its own. */
+  public static Optional<Integer> keeperOf(long hash, Cluster cluster, Network network) {
+    Seating seating = Seating.of(cluster);
+    return cluster.active().stream()
+        .map(Member::id)
+        .filter(node -> !seating.isSpared(node) && seemsPrompt(cluster, network, node))
+        .max(
+            Comparator.comparingLong(node -> Hashing.komihash5_0().hashLongLongToLong(hash, node)));
   }
 }

@@ -87,21 +87,30 @@ final class AggregateCache {
     Batches since =
         readFrom.apply(known == null ? 0 : Math.min(known.watermark(), query.watermark()));
     Pulled added = new Pulled(since, Long.MAX_VALUE, Versions.MAX_BYTES);
-    if (!added.isWhole()) {
-      query.shared().large().note(query, (Plan.Aggregate) fragment.plan());
-      return Streams.concat(2, part -> part == 0 ? Batches.of(states) : added);
+    boolean unchanged = added.rows() == 0;
+    while (!added.isWhole()) {
+      // The pages of many relays repeat the same groups, and may be small once they are merged.
+      boolean merges = query.shared().network().patience().isLargeCluster() && added.rows() > 0;
+      List<Batch> start = merges ? merge(query, fragment, states, added.takeStart()) : states;
+      if (!merges || start.stream().mapToLong(Batch::sizeBytes).sum() > Versions.MAX_BYTES / 4) {
+        query.shared().large().note(query, (Plan.Aggregate) fragment.plan());
+        Batches rest = added;
+        return Streams.concat(2, part -> part == 0 ? Batches.of(start) : rest);
+      }
+      states = start;
+      added = new Pulled(since, Long.MAX_VALUE, Versions.MAX_BYTES);
     }
     Version version =
-        known != null && added.rows() == 0
+        known != null && unchanged
             ? known.standingAt(query.watermark())
-            : Version.at(
-                query.watermark(),
-                fragment.merge(
-                    query.execution(),
-                    Stream.concat(states.stream(), added.batches().stream()).toList()),
-                null);
+            : Version.at(query.watermark(), merge(query, fragment, states, added.batches()), null);
     made.accept(version);
     return Batches.of(version.rows());
+  }
+
+  private static List<Batch> merge(
+      Query query, Fragment fragment, List<Batch> some, List<Batch> more) {
+    return fragment.merge(query.execution(), Stream.concat(some.stream(), more.stream()).toList());
   }
 
   /**

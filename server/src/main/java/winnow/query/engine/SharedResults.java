@@ -1,7 +1,6 @@
 package winnow.query.engine;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +10,7 @@ import winnow.base.host.Request;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.Routes;
-import winnow.cluster.overlay.Seating;
 import winnow.query.engine.Versions.Question;
 import winnow.query.engine.Versions.Version;
 import winnow.query.exec.memory.QueryTask;
@@ -128,14 +125,8 @@ final class SharedResults {
     return new Making(query, question);
   }
 
-  /** Among the workers. One that fails moves only its own. */
   private int keeperOf(Cluster cluster, Question question) {
     long hash = Hashing.komihash5_0().hashBytesToLong(Codec.encode(Question.class, question));
-    Seating seating = Seating.of(cluster);
-    return cluster.active().stream()
-        .map(Member::id)
-        .filter(node -> !seating.isSpared(node) && Routes.seemsPrompt(cluster, network, node))
-        .max(Comparator.comparingLong(node -> Hashing.komihash5_0().hashLongLongToLong(hash, node)))
-        .orElse(self);
+    return Routes.keeperOf(hash, cluster, network).orElse(self);
   }
 }

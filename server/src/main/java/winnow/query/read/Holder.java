@@ -122,6 +122,7 @@ final class Holder {
     host.network()
         .serve(Probes.Ask.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
     host.network().listen(Cancel.class, Runnable::run, (_, cancel) -> holder.cancel(cancel.read()));
+    WideReads.serve(host, loop);
     host.meters().gauge("winnow.read.turns", holder.turns, Set::size);
     host.network().serve(RowFetch.Ask.class, holder::fetchRow, (_, ask) -> holder.rows.answer(ask));
     return holder;

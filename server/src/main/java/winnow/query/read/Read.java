@@ -23,7 +23,9 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.plan.Plan;
+import winnow.cluster.overlay.Routes;
 import winnow.query.read.ReadPlacement.Need;
+import winnow.query.schedule.WorkKind;
 
 /**
  * A read in progress, on its coordinator. It asks holders for pages while its one consumer keeps
@@ -77,6 +79,8 @@ public final class Read implements AutoCloseable {
   private volatile long stuckSinceMillis = Long.MAX_VALUE;
   private boolean metSilence;
   private int pulls;
+  private boolean waitsInLine;
+  private Runnable leaveLine = () -> {};
 
   private volatile Progress progress = new Progress(ScanStats.ZERO, 0, 0);
 
@@ -115,11 +119,39 @@ public final class Read implements AutoCloseable {
                   ReadAttempt.throughRelays(unsent, shared.routes(), fragment.sketch() != null);
               unsent.clear();
               unsent.addAll(relayed);
+              enterLine();
             }
           }
           advance();
         });
     return result;
+  }
+
+  private void enterLine() {
+    if (shared.routes().isDirect() || plan.rows() < WideReads.LEAST_ROWS) {
+      return;
+    }
+    // The scans of one query have a line each, as have those that read only newer rows.
+    long shape = 2 * WorkKind.shapeOf(fragment.plan()) + (plan.firstSeq() > 0 ? 1 : 0);
+    WorkKind kind = new WorkKind(fragment.kind().priority(), shape);
+    Network network = shared.network();
+    int keeper =
+        Routes.keeperOf(shape, shared.ledger().state().cluster(), network)
+            .orElse(shared.ledger().self());
+    waitsInLine = true;
+    leaveLine =
+        () -> {
+          leaveLine = () -> {};
+          network.send(keeper, new WideReads.Leave(kind, id));
+        };
+    network
+        .call(keeper, new WideReads.Enter(kind, id), WideReads.WAIT_MILLIS)
+        .whenCompleteAsync(
+            (_, _) -> {
+              waitsInLine = false;
+              advance();
+            },
+            loop);
   }
 
   /** Says that the consumer has reserved its last page, and may not pull again for long. */
@@ -163,7 +195,10 @@ public final class Read implements AutoCloseable {
         waiting.complete(Optional.of(pages.removeFirst().batches()));
       }
     }
-    while (failure == null && !unsent.isEmpty() && maySend()) {
+    if (failure != null || tiling.isComplete()) {
+      leaveLine.run();
+    }
+    while (failure == null && !waitsInLine && !unsent.isEmpty() && maySend()) {
       send(unsent.removeFirst(), false);
     }
     while (consumer != null && awaited.isEmpty() && !unsentWide.isEmpty() && permit.take()) {
