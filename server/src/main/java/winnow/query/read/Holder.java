@@ -118,7 +118,8 @@ final class Holder {
         .serve(
             Relay.Ask.class,
             loop,
-            (_, ask) -> new Relay(holder.shared, holder.scans, routes, ask).start(loop));
+            (_, ask) ->
+                new Relay(holder.shared, holder.scans, holder.lookups, routes, ask).start(loop));
     host.network()
         .serve(Probes.Ask.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
     host.network().listen(Cancel.class, Runnable::run, (_, cancel) -> holder.cancel(cancel.read()));

@@ -142,7 +142,12 @@ public final class Read implements AutoCloseable {
     leaveLine =
         () -> {
           leaveLine = () -> {};
-          network.send(keeper, new WideReads.Leave(kind, id));
+          // Sending and merging sketches costs about as much again as making them.
+          long micros = progress.scanned.cpuMicros() * (fragment.sketch() == null ? 1 : 2);
+          network.send(
+              keeper,
+              new WideReads.Leave(
+                  kind, id, tiling.isComplete() ? micros / firstPlacement.size() : 0));
         };
     network
         .call(keeper, new WideReads.Enter(kind, id), WideReads.WAIT_MILLIS)

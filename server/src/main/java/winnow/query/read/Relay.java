@@ -58,7 +58,8 @@ final class Relay {
   private record Asked(int node, List<Share> shares) {}
 
   private final Holder.Shared shared;
-  private final Scheduler scheduler;
+  private final Scheduler scans;
+  private final Scheduler lookups;
   private final Routes routes;
   private final Ask ask;
   private final CompletableFuture<Page> result = new CompletableFuture<>();
@@ -73,10 +74,11 @@ final class Relay {
   private Loop.@Nullable Timer timer;
   private long cutOffMillis = Long.MAX_VALUE;
 
-  Relay(Holder.Shared shared, Scheduler scheduler, Routes routes, Ask ask) {
+  Relay(Holder.Shared shared, Scheduler scans, Scheduler lookups, Routes routes, Ask ask) {
     this.routes = routes;
     this.shared = shared;
-    this.scheduler = scheduler;
+    this.scans = scans;
+    this.lookups = lookups;
     this.ask = ask;
     this.execution = shared.workspace().open(ask.request.fragment().bindings());
     this.memory = execution.scratch().reserve();
@@ -187,7 +189,9 @@ final class Relay {
       timer.cancel();
     }
     if (!result.isDone()) {
-      scheduler.submit(ask.request.fragment().kind(), 0, this::merge);
+      // A small merge must not wait for a large one, which cannot be interrupted.
+      (heldBytes <= UNCOUNTED_BYTES && ask.request.fragment().sketch() == null ? lookups : scans)
+          .submit(ask.request.fragment().kind(), 0, this::merge);
     }
   }
 
