@@ -23,9 +23,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.plan.Plan;
-import winnow.cluster.overlay.Routes;
 import winnow.query.read.ReadPlacement.Need;
-import winnow.query.schedule.WorkKind;
 
 /**
  * A read in progress, on its coordinator. It asks holders for pages while its one consumer keeps
@@ -63,6 +61,7 @@ public final class Read implements AutoCloseable {
   private final ArrayDeque<ReadAttempt> unsentWide = new ArrayDeque<>();
 
   private final WidePages.Permit permit;
+  private final PlaceInLine line;
   private final Stragglers stragglers;
   private final Relief relief = new Relief();
   private final Set<ReadAttempt> awaited = new LinkedHashSet<>();
@@ -79,8 +78,6 @@ public final class Read implements AutoCloseable {
   private volatile long stuckSinceMillis = Long.MAX_VALUE;
   private boolean metSilence;
   private int pulls;
-  private boolean waitsInLine;
-  private Runnable leaveLine = () -> {};
 
   private volatile Progress progress = new Progress(ScanStats.ZERO, 0, 0);
 
@@ -91,6 +88,7 @@ public final class Read implements AutoCloseable {
     this.plan = plan;
     this.fragment = fragment;
     this.tiling = new Tiling(plan);
+    this.line = new PlaceInLine(shared, id, fragment);
     this.stragglers = new Stragglers(shared, awaited, this::askOthersToo, this::giveUp);
     this.permit = shared.widePages().new Permit(this::advance);
     this.buffers = plan.firstSeq() >= 0 ? shared.tailBuffers() : shared.reportBuffers();
@@ -119,44 +117,12 @@ public final class Read implements AutoCloseable {
                   ReadAttempt.throughRelays(unsent, shared.routes(), fragment.sketch() != null);
               unsent.clear();
               unsent.addAll(relayed);
-              enterLine();
+              line.enter(plan, this::advance);
             }
           }
           advance();
         });
     return result;
-  }
-
-  private void enterLine() {
-    if (shared.routes().isDirect() || plan.rows() < WideReads.LEAST_ROWS) {
-      return;
-    }
-    // The scans of one query have a line each, as have those that read only newer rows.
-    long shape = 2 * WorkKind.shapeOf(fragment.plan()) + (plan.firstSeq() > 0 ? 1 : 0);
-    WorkKind kind = new WorkKind(fragment.kind().priority(), shape);
-    Network network = shared.network();
-    int keeper =
-        Routes.keeperOf(shape, shared.ledger().state().cluster(), network)
-            .orElse(shared.ledger().self());
-    waitsInLine = true;
-    leaveLine =
-        () -> {
-          leaveLine = () -> {};
-          // Sending and merging sketches costs about as much again as making them.
-          long micros = progress.scanned.cpuMicros() * (fragment.sketch() == null ? 1 : 2);
-          network.send(
-              keeper,
-              new WideReads.Leave(
-                  kind, id, tiling.isComplete() ? micros / firstPlacement.size() : 0));
-        };
-    network
-        .call(keeper, new WideReads.Enter(kind, id), WideReads.WAIT_MILLIS)
-        .whenCompleteAsync(
-            (_, _) -> {
-              waitsInLine = false;
-              advance();
-            },
-            loop);
   }
 
   /** Says that the consumer has reserved its last page, and may not pull again for long. */
@@ -201,9 +167,9 @@ public final class Read implements AutoCloseable {
       }
     }
     if (failure != null || tiling.isComplete()) {
-      leaveLine.run();
+      line.leave(tiling.isComplete() ? progress.scanned.cpuMicros() : 0, firstPlacement.size());
     }
-    while (failure == null && !waitsInLine && !unsent.isEmpty() && maySend()) {
+    while (failure == null && !line.waits() && !unsent.isEmpty() && maySend()) {
       send(unsent.removeFirst(), false);
     }
     while (consumer != null && awaited.isEmpty() && !unsentWide.isEmpty() && permit.take()) {

@@ -19,12 +19,6 @@ import winnow.query.schedule.WorkKind;
  * timeouts. One node keeps each kind's line. Only speed rests on it. It runs on one loop.
  */
 final class WideReads {
-  /** A read of fewer rows is not wide. */
-  static final long LEAST_ROWS = 1 << 27;
-
-  /** A read that has waited this long starts anyway. */
-  static final long WAIT_MILLIS = 120_000;
-
   /** A read that has run this long, or whose coordinator has gone, no longer holds others back. */
   private static final long LEASE_MILLIS = 20_000;
 

@@ -1,0 +1,71 @@
+package winnow.query.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import winnow.base.host.Network;
+import winnow.base.host.Settings;
+import winnow.query.schedule.Priority;
+import winnow.query.schedule.WorkKind;
+import winnow.sim.SimNode;
+import winnow.sim.World;
+
+class WideReadsTest {
+  private static final WorkKind REPORT = new WorkKind(Priority.NORMAL, 1);
+
+  private final World world =
+      new World(1, Settings.DEFAULTS, (host, _) -> WideReads.serve(host, host.loop("read")));
+  private final List<SimNode> nodes = world.addNodes(2);
+  private final int keeper = nodes.getFirst().id();
+  private final Network coordinator = nodes.getLast().host().network();
+  private final List<Long> started = new ArrayList<>();
+
+  @Test
+  void costlyReadsRunThreeAtATimeInTheOrderOfArrival() {
+    enter(REPORT, 0, 10);
+    assertThat(started).containsExactly(0L, 1L, 2L);
+
+    leave(3, 0);
+    leave(1, 200_000);
+    assertThat(started).containsExactly(0L, 1L, 2L, 4L);
+  }
+
+  @Test
+  void moreRunAtOnceIfTheyCostLittle() {
+    enter(REPORT, 0, 100);
+    leave(0, 10_000);
+    assertThat(started).hasSize(1 + 30);
+  }
+
+  @Test
+  void anotherKindOrPriorityWaitsForNoneOfThem() {
+    enter(REPORT, 0, 10);
+    enter(new WorkKind(Priority.NORMAL, 2), 10, 11);
+    enter(new WorkKind(Priority.HIGH, 1), 11, 12);
+    assertThat(started).containsExactly(0L, 1L, 2L, 10L, 11L);
+  }
+
+  @Test
+  void readsThatNeverLeaveHoldOthersBackOnlyForAWhile() {
+    enter(REPORT, 0, 6);
+    world.runFor(21_000);
+    assertThat(started).hasSize(6);
+  }
+
+  private void enter(WorkKind kind, long from, long to) {
+    for (long read : LongStream.range(from, to).toArray()) {
+      coordinator
+          .call(keeper, new WideReads.Enter(kind, read), 60_000)
+          .thenAccept(starts -> started.addAll(starts ? List.of(read) : List.of()));
+      world.runFor(50);
+    }
+  }
+
+  private void leave(long read, long costMicros) {
+    coordinator.send(keeper, new WideReads.Leave(REPORT, read, costMicros));
+    world.runFor(100);
+  }
+}
