@@ -24,20 +24,22 @@ class WideReadsTest {
   private final List<Long> started = new ArrayList<>();
 
   @Test
-  void costlyReadsRunThreeAtATimeInTheOrderOfArrival() {
+  void slowReadsRunThreeAtATimeInTheOrderOfArrival() {
     enter(REPORT, 0, 10);
     assertThat(started).containsExactly(0L, 1L, 2L);
 
-    leave(3, 0);
-    leave(1, 200_000);
+    world.runFor(5_000);
+    leave(3);
+    leave(1);
     assertThat(started).containsExactly(0L, 1L, 2L, 4L);
   }
 
   @Test
-  void moreRunAtOnceIfTheyCostLittle() {
-    enter(REPORT, 0, 100);
-    leave(0, 10_000);
-    assertThat(started).hasSize(1 + 30);
+  void moreRunAtOnceIfTheyAreQuick() {
+    enter(REPORT, 0, 1);
+    leave(0);
+    enter(REPORT, 1, 100);
+    assertThat(started).hasSize(1 + 16);
   }
 
   @Test
@@ -64,8 +66,8 @@ class WideReadsTest {
     }
   }
 
-  private void leave(long read, long costMicros) {
-    coordinator.send(keeper, new WideReads.Leave(REPORT, read, costMicros));
+  private void leave(long read) {
+    coordinator.send(keeper, new WideReads.Leave(REPORT, read));
     world.runFor(100);
   }
 }

@@ -53,12 +53,9 @@ final class PlaceInLine {
             shared.loop());
   }
 
-  /** Is told what all its holders spent, or 0 if the read was not finished. */
-  void leave(long cpuMicros, int holders) {
+  void leave() {
     if (line != null) {
-      // Sending and merging sketches costs about as much again as making them.
-      long costMicros = cpuMicros * (fragment.sketch() == null ? 1 : 2) / holders;
-      shared.network().send(line.keeper, new WideReads.Leave(line.kind, read, costMicros));
+      shared.network().send(line.keeper, new WideReads.Leave(line.kind, read));
       line = null;
     }
   }

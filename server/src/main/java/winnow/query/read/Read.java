@@ -167,7 +167,7 @@ public final class Read implements AutoCloseable {
       }
     }
     if (failure != null || tiling.isComplete()) {
-      line.leave(tiling.isComplete() ? progress.scanned.cpuMicros() : 0, firstPlacement.size());
+      line.leave();
     }
     while (failure == null && !line.waits() && !unsent.isEmpty() && maySend()) {
       send(unsent.removeFirst(), false);

@@ -23,13 +23,10 @@ final class WideReads {
   private static final long LEASE_MILLIS = 20_000;
 
   private static final int LEAST_AT_ONCE = 3;
-  private static final int MOST_AT_ONCE = 48;
+  private static final int MOST_AT_ONCE = 16;
 
-  /**
-   * As many run at once as cost a holder this much processor time together. Their time by the clock
-   * is no guide, since the slowest machine sets it.
-   */
-  private static final long TOGETHER_MICROS = 300_000;
+  /** As many run at once as take this long together, so that fewer do as they slow each other. */
+  private static final long TOGETHER_MILLIS = 8_000;
 
   /** Is answered when the read may start. */
   record Enter(WorkKind kind, long read) implements Request<Boolean> {
@@ -39,8 +36,8 @@ final class WideReads {
     }
   }
 
-  /** The read has ended, or waits no longer. Its cost for each holder is 0 if unknown. */
-  record Leave(WorkKind kind, long read, long costMicros) implements Message {
+  /** The read has ended, or waits no longer. */
+  record Leave(WorkKind kind, long read) implements Message {
     @Override
     public Lane lane() {
       return Lane.QUICK;
@@ -49,22 +46,30 @@ final class WideReads {
 
   private record Asker(int node, long read) {}
 
-  private record Line(
-      SequencedMap<Asker, CompletableFuture<Boolean>> waiting, Map<Asker, Loop.Timer> running) {}
+  private record Lease(long startMillis, Loop.Timer end) {}
 
+  private record Line(
+      SequencedMap<Asker, CompletableFuture<Boolean>> waiting, Map<Asker, Lease> running) {}
+
+  private final Host host;
   private final Loop loop;
   private final Map<WorkKind, Line> lines = new HashMap<>();
-  private final Cache<WorkKind, Long> usualMicros =
+  private final Cache<WorkKind, Long> usualMillis =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(1024).build();
 
-  private WideReads(Loop loop) {
+  private WideReads(Host host, Loop loop) {
+    this.host = host;
     this.loop = loop;
   }
 
   static void serve(Host host, Loop loop) {
-    WideReads reads = new WideReads(loop);
+    WideReads reads = new WideReads(host, loop);
     host.network().serve(Enter.class, loop, reads::enter);
-    host.network().listen(Leave.class, loop, reads::leave);
+    host.network()
+        .listen(
+            Leave.class,
+            loop,
+            (from, leave) -> reads.leave(leave.kind, new Asker(from, leave.read)));
   }
 
   private CompletableFuture<Boolean> enter(int from, Enter enter) {
@@ -76,15 +81,6 @@ final class WideReads {
     return started;
   }
 
-  private void leave(int from, Leave leave) {
-    if (leave.costMicros > 0) {
-      usualMicros
-          .asMap()
-          .merge(leave.kind, leave.costMicros, (usual, last) -> (3 * usual + last) / 4);
-    }
-    leave(leave.kind, new Asker(from, leave.read));
-  }
-
   private void leave(WorkKind kind, Asker asker) {
     Line line = lines.get(kind);
     if (line == null) {
@@ -94,23 +90,27 @@ final class WideReads {
     if (unstarted != null) {
       unstarted.complete(false);
     }
-    Loop.Timer lease = line.running.remove(asker);
+    Lease lease = line.running.remove(asker);
     if (lease != null) {
-      lease.cancel();
+      lease.end.cancel();
+      usualMillis
+          .asMap()
+          .merge(
+              kind, host.nowMillis() - lease.startMillis, (usual, last) -> (3 * usual + last) / 4);
     }
     admit(kind, line);
   }
 
   private void admit(WorkKind kind, Line line) {
-    Long usual = usualMicros.getIfPresent(kind);
+    Long usual = usualMillis.getIfPresent(kind);
     int most =
         usual == null
             ? LEAST_AT_ONCE
-            : Math.clamp(TOGETHER_MICROS / usual, LEAST_AT_ONCE, MOST_AT_ONCE);
+            : Math.clamp(TOGETHER_MILLIS / (usual + 1), LEAST_AT_ONCE, MOST_AT_ONCE);
     while (line.running.size() < most && !line.waiting.isEmpty()) {
       Map.Entry<Asker, CompletableFuture<Boolean>> next = line.waiting.pollFirstEntry();
       Loop.Timer end = loop.after(LEASE_MILLIS, () -> leave(kind, next.getKey()));
-      line.running.put(next.getKey(), end);
+      line.running.put(next.getKey(), new Lease(host.nowMillis(), end));
       next.getValue().complete(true);
     }
     if (line.running.isEmpty()) {
