@@ -43,6 +43,7 @@ class GivenCertificatesTest {
         "openssl genrsa -traditional -out node.key 3072; renew -sha512",
         "openssl ecparam -genkey -name secp384r1 -out node.key; renew",
         "renew -addext extendedKeyUsage=serverAuth,clientAuth -addext keyUsage=digitalSignature",
+        "openssl req -new -key node.key -subj /CN=db5.example.com | openssl x509 -req -CA root.crt -CAkey root.key >node.crt",
         "cat root.crt issuer.crt node.crt >x; mv x node.crt",
         "cat node.key node.crt >both; rm node.*; ln -s both node.key; ln -s both node.crt",
         "leaf node issuer DB2.example.com; cat issuer.crt >>ca.crt",
@@ -78,6 +79,7 @@ class GivenCertificatesTest {
           openssl ec -in root.key -aes256 -passout pass:abcd >node.key => node.key is encrypted
           openssl genrsa -out node.key 1024; renew => must be an RSA key of 2048 bits or more
           openssl genpkey -algorithm ed25519 -out node.key; renew => must be an RSA key
+          openssl ecparam -genkey -name secp256k1 -out node.key; renew => an EC key on P-256
           renew; chmod 644 node.key => other users have access to
           leaf node issuer db1.example.com => ends at the issuer 'CN=issuer', which is not in ca.crt
           rm root.key; authority root; cp root.crt ca.crt => 'CN=root', which is not in ca.crt

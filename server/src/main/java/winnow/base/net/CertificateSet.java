@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.nist.NISTNamedCurves;
 
 /**
  * What a node shows, and whom it trusts, as its secrets folder had them at one moment.
@@ -75,7 +77,11 @@ public record CertificateSet(
   static boolean isUsable(PrivateKey key) {
     return switch (key) {
       case RSAKey rsa -> key.getAlgorithm().equals("RSA") && rsa.getModulus().bitLength() >= 2048;
-      case ECKey ec -> List.of(256, 384).contains(ec.getParams().getOrder().bitLength());
+      case ECKey ec ->
+          Stream.of("P-256", "P-384")
+              .anyMatch(
+                  curve ->
+                      NISTNamedCurves.getByName(curve).getN().equals(ec.getParams().getOrder()));
       default -> false;
     };
   }
