@@ -22,8 +22,8 @@ Three things were added to the rule after thinking through runs:
   is surveyed again after the grace period. But never below an index that anyone knows to be committed.
 - If a majority of the others has stayed current, nobody waits for the absent.
 
-With the comparison removed (`lab/planted/restored-voter-votes.patch`), the test's restored voter
-elects a leader without the last 20 changes, and the test fails.
+With the comparison and the guard against leading below the floor removed (`lab/planted/restored-voter-votes.patch`), the test's restored voter
+elects a leader without the last 20 changes, and the test fails. `vote-below-floor.patch` removes the comparison alone.
 
 ## The alarm
 

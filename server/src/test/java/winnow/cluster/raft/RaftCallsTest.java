@@ -1,6 +1,7 @@
 package winnow.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -50,6 +51,7 @@ class RaftCallsTest {
   private RatisServer server;
   private long calls;
   private boolean belowFloor;
+  private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
 
   @BeforeEach
   void start() throws IOException {
@@ -181,6 +183,14 @@ class RaftCallsTest {
   }
 
   @Test
+  void aVoterBacksNoCandidateBelowItsFloor() throws IOException {
+    floor = new Floor(1, new LogEnd(1, 9));
+
+    assertThatThrownBy(() -> votesFor(2, new LogEnd(1, 8))).hasMessageContaining("floor");
+    assertThat(votesFor(3, new LogEnd(1, 9))).isTrue();
+  }
+
+  @Test
   void aLoneVoterBelowItsFloorWritesNothingEvenIfItIsElected() throws IOException {
     Voters alone = Voters.of(List.of(1));
     append(1, new LogEnd(1, 0), voters(1, 1, alone));
@@ -220,13 +230,7 @@ class RaftCallsTest {
   private void run(Voters known) throws IOException {
     folder.makeSnapshotFolder();
     Ballots ballots =
-        new Ballots(
-            host,
-            folder,
-            new RestartNote(),
-            new Incarnations(1),
-            () -> new Floor(0, LogEnd.EMPTY),
-            () -> true);
+        new Ballots(host, folder, new RestartNote(), new Incarnations(1), () -> floor, () -> true);
     LogMachine machine = new LogMachine(folder, new Drain(), Runnable::run);
     machine.setBelowFloor(belowFloor);
     server =
