@@ -73,6 +73,34 @@ class ExpiredBackupTest {
   }
 
   @Test
+  void rowsThatWereSavedAsKeysBeforeTheyWereFreedDoNotShowInARestoredPast() throws Exception {
+    Path backup = dir.resolve("backup");
+    String[] settings = {"extent.rows=100", "expiry.graceMillis=600000"};
+    String day = "INSERT INTO t SELECT g, '2026-01-0%d', 1 FROM generate_series(%1$d00, %1$d99) g";
+    long past;
+    try (EmbeddedNode old = EmbeddedNode.start(dir.resolve("old"), settings);
+        Connection db = old.connect(0)) {
+      execute(db, "CREATE TABLE t (id int PRIMARY KEY, day date, amount int)");
+      execute(db, day.formatted(1));
+      long floor = number(db, "SELECT watermark()");
+      execute(db, day.formatted(2));
+      past = number(db, "SELECT watermark()");
+      execute(db, "ALTER TABLE t EXPIRE BEFORE " + floor);
+      run(old, "backup", backup);
+    }
+    try (EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh"), settings);
+        Connection db = fresh.connect(0)) {
+      run(fresh, "restore", backup);
+      assertThat(number(db, "SELECT sum(amount) FROM t")).isEqualTo(100);
+      execute(db, "SET winnow.as_of = " + past);
+      for (String read :
+          List.of("sum(amount) FROM t", "count(*) FROM t WHERE day = '2026-01-01'")) {
+        assertThatThrownBy(() -> rows(db, "SELECT " + read)).hasMessageContaining("have expired");
+      }
+    }
+  }
+
+  @Test
   void onlyAnAdminsBackupLetsHeldBackRowsExpire() throws Exception {
     try (EmbeddedNode node = EmbeddedNode.start(dir.resolve("node"));
         Connection db = node.connect(0)) {

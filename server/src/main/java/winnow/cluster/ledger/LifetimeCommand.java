@@ -52,8 +52,7 @@ public sealed interface LifetimeCommand extends CatalogCommand {
 
     @Override
     public LedgerState apply(LedgerState state) {
-      TableLifetime old = lifetimeOf(state, table);
-      RowFloor floor = old.floor();
+      RowFloor floor = lifetimeOf(state, table).floor();
       if (seq <= floor.freed()) {
         return state;
       }
@@ -62,6 +61,13 @@ public sealed interface LifetimeCommand extends CatalogCommand {
               .anyMatch(step -> step.seq() == seq && step.since() <= state.watermark()),
           "live reads have not had that floor");
       HolderRules.require(awaited(state).isEmpty(), "some expired rows are not frozen yet");
+      return with(state, table, outcome(state));
+    }
+
+    /** What it makes of the table's lifetime. Rows that are not frozen may have any times. */
+    public TableLifetime outcome(LedgerState state) {
+      TableLifetime old = lifetimeOf(state, table);
+      RowFloor floor = old.floor();
       Stream<TimeSpan> newer =
           state.extents().frozenOf(table).overlapping(floor.freed(), seq).stream()
               .map(Frozen::times);
@@ -72,7 +78,7 @@ public sealed interface LifetimeCommand extends CatalogCommand {
           Stream.concat(Stream.ofNullable(floor.freedTimes()), Stream.concat(newer, archived))
               .reduce(TimeSpan::plus)
               .orElse(null);
-      return with(state, table, old.with(floor.freedTo(seq, times)));
+      return old.with(floor.freedTo(seq, awaited(state).isEmpty() ? times : TimeSpan.UNKNOWN));
     }
   }
 

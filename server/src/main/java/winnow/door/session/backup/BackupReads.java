@@ -20,12 +20,15 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.LockCommand;
 import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.catalog.CatalogItem;
 import winnow.cluster.ledger.catalog.ObjectSet;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.StoredRole;
+import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.cluster.ledger.old.OldCatalog;
 import winnow.door.copy.CopyWriter;
 import winnow.door.session.Result;
@@ -77,9 +80,20 @@ final class BackupReads {
             Subscription.all(state.catalog()).stream().map(Subscription::name).toList(),
             state.timeline().pages(),
             new SavedStamps(state.timeline().recent()),
-            allowed.objects().withSubscriptions(ObjectSet.of(List.of())).items()),
+            allowed.objects().withSubscriptions(ObjectSet.of(List.of())).items().stream()
+                .map(item -> asFreed(state, item))
+                .toList()),
         numberedRows(state, tables),
         losersOfClosed(state, tables));
+  }
+
+  /** A backup may have only the keys of rows below a floor, so no restored past can show those. */
+  private static CatalogItem asFreed(LedgerState state, CatalogItem item) {
+    return item instanceof CatalogItem.OfLifetime(long table, TableLifetime lifetime)
+            && lifetime.floor().freed() < lifetime.floor().seq()
+        ? new CatalogItem.OfLifetime(
+            table, new LifetimeCommand.Free(table, lifetime.floor().seq()).outcome(state))
+        : item;
   }
 
   private static Catalog withoutPasswords(Catalog catalog) {
