@@ -237,6 +237,62 @@ class ExpiryTest {
   }
 
   @Test
+  void aFollowerIsRefusedHoweverItStatesItsPosition() throws Exception {
+    fill();
+    execute(db, "CREATE TABLE jobs (name bigint, part int, at bigint, PRIMARY KEY (name, part))");
+    for (long at : List.of(0L, cut - 1, cut)) {
+      execute(db, "INSERT INTO jobs VALUES (%d, 1, %1$d), (%1$d, 2, 9999)".formatted(at));
+    }
+    execute(db, "CREATE VIEW ranked AS SELECT _seq AS seq, rank() OVER (ORDER BY id) AS r FROM t");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    for (String rows :
+        List.of(
+            "t WHERE _seq >= # OR amount = 5",
+            "t WHERE _seq BETWEEN # AND 2000 OR _seq BETWEEN 2001 AND 9999",
+            "t WHERE (_seq >= # AND amount = 2) OR (_seq >= 2000 AND amount = 1)",
+            "t WHERE (_seq, id) > (# - 1, 5)",
+            "t WHERE NOT _seq < #",
+            "t WHERE _seq NOT BETWEEN 0 AND # - 1",
+            "t WHERE (_seq >= #) IS TRUE",
+            "t WHERE _seq >= #::float8",
+            "t WHERE _seq::int > # - 0.5",
+            "t WHERE CASE WHEN amount = 2 THEN _seq >= # ELSE _seq >= 2000 END",
+            "t WHERE _seq >= ALL (SELECT at FROM jobs WHERE name = # AND part = 1)",
+            "t WHERE _seq >= ANY (SELECT at FROM jobs WHERE name = #)",
+            "t WHERE _seq >= (SELECT at FROM jobs WHERE name = # ORDER BY _seq LIMIT 1) OR id < 0",
+            "t WHERE EXISTS (SELECT FROM jobs WHERE name = # AND t._seq >= at)",
+            "t JOIN jobs ON t._seq >= at WHERE name = #",
+            "t JOIN jobs ON t._seq >= at AND part = amount - 1 WHERE name = #",
+            "jobs LEFT JOIN t ON t._seq >= at WHERE name = # AND part = 1",
+            "jobs, LATERAL (SELECT id FROM t WHERE _seq >= at ORDER BY _seq LIMIT 2000) x WHERE name = #",
+            "(SELECT _seq AS seq FROM t ORDER BY id LIMIT 9999) x WHERE seq >= #",
+            "ranked WHERE seq >= # AND r > 0")) {
+      String count = "SELECT count(*) FROM " + rows;
+      refused(EXPIRED, db, count.replace("#", Long.toString(cut - 1)));
+      assertThat(number(db, count.replace("#", "0"))).as(rows).isEqualTo(1500);
+      assertThat(number(db, count.replace("#", Long.toString(cut)))).as(rows).isEqualTo(1500);
+    }
+  }
+
+  @Test
+  void aReadThatMissesNoRowIsNotTakenForAFollower() throws Exception {
+    fill();
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    for (String condition :
+        List.of(
+            "_seq >= 100 AND _seq >= " + cut,
+            "(_seq >= 100 OR id = 7) AND _seq >= (SELECT floor FROM sys.tables)",
+            "NOT _seq BETWEEN 5000 AND 6000",
+            "_seq > 1e30 OR _seq > NULL OR id > 0",
+            "_seq >= amount",
+            "EXISTS (SELECT FROM keys.t k WHERE k.id = 7 AND t._seq > k._seq)")) {
+      assertThat(number(db, "SELECT count(*) FROM t WHERE " + condition))
+          .as(condition)
+          .isEqualTo(1500);
+    }
+  }
+
+  @Test
   void aTimeExpiresWhatHadArrivedByThen() throws Exception {
     fill();
     execute(db, "ALTER TABLE t EXPIRE BEFORE '2001-01-01'");

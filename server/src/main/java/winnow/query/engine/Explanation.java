@@ -30,7 +30,7 @@ final class Explanation {
     query.analyze();
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     long compiledMillis = compiler.getTotalCompilationTime();
-    Plan local = new PlanSplitter(query, true).split(KeptPlans.bind(query, plan, true));
+    Plan local = query.split(plan);
     long rows = 0;
     try (Batches result = query.run(local)) {
       for (Batch batch = result.next(); batch != null; batch = result.next()) {

@@ -18,7 +18,6 @@ import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.Cancels;
-import winnow.query.read.ExpiredRows;
 import winnow.query.read.Pushdown;
 import winnow.query.read.ReadPlan;
 import winnow.query.read.RowFetch;
@@ -47,7 +46,6 @@ final class OneRow implements Batches {
     if (keys == null || keys.size() != 1) {
       return scan;
     }
-    ExpiredRows.requireStartKept(query.state(), query.watermark(), scan);
     Plan row = query.input(scan.types(), new OneRow(query, scan, keys));
     // Each column of the key has a condition, so as many conditions leave room for no other.
     boolean onlyKey =

@@ -126,9 +126,17 @@ final class Query {
 
   /** The rows of a planner's plan. */
   Batches rows(Plan plan) {
-    Plan local = new PlanSplitter(this, true).split(KeptPlans.bind(this, plan, true));
+    Plan local = split(plan);
     resultScan = scanBehind(local);
     return run(local);
+  }
+
+  /** What the coordinator runs of a planner's plan. Finding that may run parts of it. */
+  Plan split(Plan plan) {
+    Plan bound = KeptPlans.bind(this, plan, true);
+    // Only now is the watermark settled, and with it each floor.
+    Followers.requireStartsKept(this, plan);
+    return new PlanSplitter(this, true).split(bound);
   }
 
   private @Nullable RemoteRows scanBehind(Plan local) {

@@ -9,7 +9,6 @@ import winnow.base.row.Type;
 import winnow.query.exec.memory.Ticket;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
-import winnow.query.read.ExpiredRows;
 import winnow.query.read.Fragment;
 import winnow.query.read.Read;
 import winnow.query.read.ReadPlan;
@@ -125,7 +124,6 @@ final class RemoteRows implements Batches {
     if (keys.size() == 0) {
       return Batches.of(List.of());
     }
-    ExpiredRows.requireStartKept(query.state(), query.watermark(), scan);
     KeyLookup.Winners winners = query.winners(scan, keys);
     return read(query.plan(table, winners), fragment.inMode(scan.afterLookUp().mode()));
   }

@@ -1,12 +1,11 @@
 package winnow.query.read;
 
-import java.util.List;
+import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.TableLifetime;
-import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.verdict.shard.KeyLookup;
 
@@ -32,33 +31,17 @@ public final class ExpiredRows {
       }
       return floor.freed();
     }
-    requireStartKept(state, watermark, scan);
     return floor.at(watermark);
   }
 
-  /** Refuses a scan that starts between 0 and the floor, as a follower's that has fallen behind. */
-  public static void requireStartKept(LedgerState state, long watermark, Plan.Scan scan) {
-    RowFloor floor = state.catalog().floorOf(scan.table().id());
-    long seq = floor.isWholeAt(watermark) ? floor.at(watermark) : 0;
-    if (seq == 0) {
-      return;
-    }
-    // An equality asks for one row, as a join on _winner_seq does.
-    List<Expr> bounds =
-        scan.filter().conjuncts().stream()
-            .filter(term -> !(term instanceof Expr.Call call && call.function().equals("=")))
-            .toList();
-    long start =
-        Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), scan.columns(), Expr.and(bounds)))
-            .firstSeq();
-    if (start > 0 && start < seq) {
-      throw new WinnowException(
-          RowFloor.EXPIRED,
-          "this read starts at _seq %d, but the rows of \"%s\" below %d have expired"
-              .formatted(start, scan.table().name(), seq),
-          "A job that follows the table may have missed rows. It can go on from %d."
-              .formatted(seq));
-    }
+  /** For a read that starts between 0 and the floor. */
+  public static WinnowException missedByFollower(Table table, long firstSeq, long floor) {
+    return new WinnowException(
+        RowFloor.EXPIRED,
+        "this read starts at _seq %d, but the rows of \"%s\" below %d have expired"
+            .formatted(firstSeq, table.name(), floor),
+        "A job that follows the table may have missed rows. It can go on from %d."
+            .formatted(floor));
   }
 
   /**
