@@ -33,7 +33,8 @@ import winnow.query.sql.rel.Rel;
  * <p>Rows leave {@code latest}, so there each state must be able to take a row back. A count of
  * rows tells when a group is gone, and one of values when a sum is NULL again. What cannot be
  * subtracted becomes a further key: the argument of min or max, and the scale of a number if that
- * varies.
+ * varies. So does what tells equal keys apart, such as 1.0 and 1.00, or a group would go on showing
+ * that of a row which has left.
  */
 public final class KeptLayout {
   private static final AggregateCall ROWS = Typing.aggregate("count");
@@ -55,6 +56,11 @@ public final class KeptLayout {
     Set<AggregateCall> calls = new LinkedHashSet<>(subtracts() ? List.of(ROWS) : List.of());
     for (AggregateCall call : shown.calls()) {
       CallParts.of(call).forEach(part -> store(part, keys, calls));
+    }
+    if (subtracts()) {
+      Rel.concat(shown.keys(), List.copyOf(keys)).stream()
+          .filter(key -> key.type().equalsMayDiffer())
+          .forEach(key -> keys.add(spellingOf(key)));
     }
     shown.keys().forEach(keys::remove);
     stored =
@@ -95,9 +101,20 @@ public final class KeptLayout {
     if (needsCount(part)) {
       calls.add(countOf(part));
       if (part.type().kind() == Kind.NUMERIC && part.type().scale() == Type.ANY) {
-        keys.add(Typing.call("scale", List.of(valueOf(part))));
+        keys.add(spellingOf(valueOf(part)));
       }
     }
+  }
+
+  /** Differs between equal values that are shown differently. */
+  private static Expr spellingOf(Expr value) {
+    Expr text = Typing.cast(value, Type.TEXT);
+    return switch (value.type().kind()) {
+      case NUMERIC -> Typing.call("scale", List.of(value));
+      case CHAR -> Typing.call("concat", List.of(value));
+      case INTERVAL -> text;
+      default -> Expr.onlyIf(Typing.call("=", List.of(value, Expr.Literal.of(0, Type.INT4))), text);
+    };
   }
 
   private boolean isKey(AggregateCall part) {
