@@ -30,6 +30,8 @@ Instead the reader takes the keeper's later watermark, as a query that has waite
 | That happens before constants are folded | Folding turns `time::date = x` into a range of `time`, which is no longer a condition on the key. |
 | Groups are ordered by a hash of the first key, and then of all keys | A hash of the first key alone would make `GROUP BY day, account` a few pages of any size. A word also sorts faster than text. |
 | Over `latest`, the argument of `min` or `max` is a further key | The other way computes a group again when its extreme is amended. At 3% amendments nearly every account would have such a group. |
+| Over `latest`, what tells equal keys apart is a further key | A count per group cannot say which of `1.0` and `1.00` is left. The view went on showing the amended row's, and `WHERE key::text = '1.00'` missed the group. |
+| The ledger notes an outvoted key shard, and all that is kept of `latest` is named by that entry | A message to each node did not reach a keeper that was down, which then recovered its files. It could also reach a keeper before a holder, whose doubted sets then went into the new groups. |
 
 ## Figures
 

@@ -18,6 +18,7 @@ import winnow.base.host.Machine;
 import winnow.base.host.Settings;
 import winnow.base.net.NettyNetwork;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Ledger;
 import winnow.cluster.raft.RaftLedger;
 import winnow.door.session.socket.Door;
 import winnow.lab.cluster.Endpoints;
@@ -66,6 +67,11 @@ public final class EmbeddedNode implements AutoCloseable {
             .map(setting -> setting.split("=", 2))
             .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
     return new EmbeddedNode(dir.resolve("node-0"), new Settings(values));
+  }
+
+  /** For entries that no statement makes. */
+  public Ledger ledger() {
+    return ledger;
   }
 
   public Endpoints endpoints() {

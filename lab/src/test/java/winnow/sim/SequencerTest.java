@@ -122,6 +122,22 @@ class SequencerTest {
   }
 
   @Test
+  void anOutvotedAnswerPutsSupersessionsInDoubt() {
+    List<Field> fields = List.of(new Field("k", Type.INT8, true), new Field("v", Type.INT8, true));
+    world
+        .consensus()
+        .commit(
+            new CatalogCommand.CreateTable(
+                "e", fields, List.of(0, 1), Map.of("version_column", "1")));
+    submit(2, new Report.Durable(extent, new int[] {10}));
+    answer(1, 0, 6);
+    answer(2, 0, 6);
+    assertThat(state().barriers().outvotedAt()).isZero();
+    answer(3, 0, 6, 5);
+    assertThat(state().barriers().outvotedAt()).isPositive();
+  }
+
+  @Test
   void rowsAreNumberedBetweenRoundsInTheOrderOfTheirCutsAndJudgedAsOne() {
     long other = world.consensus().commit(new ExtentCommand.Open(table, 3, ALL));
     cut(extent, 2);

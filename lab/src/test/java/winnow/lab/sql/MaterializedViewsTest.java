@@ -14,13 +14,19 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.cluster.ledger.OrderCommand;
+import winnow.cluster.ledger.RelationCommand;
+import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.Revision;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.KeptViews;
 import winnow.lab.cluster.Pause;
@@ -34,6 +40,11 @@ class MaterializedViewsTest {
   private static final String VIEW =
       "CREATE MATERIALIZED VIEW p (account, total) AS SELECT account, sum(amount) FROM t WHERE amount + 1 > 0 GROUP BY 1";
 
+  private static final String VERSIONED =
+      "CREATE TABLE e (id int, v int, x text, PRIMARY KEY (id, v)) WITH (version_column = v)";
+
+  private static final String CACHE_MISSES =
+      "SELECT value::bigint FROM sys.meters WHERE name = 'winnow.query.cache' AND tags LIKE '%miss%'";
   private static final String KEPT_READS =
       "SELECT value::bigint FROM sys.meters WHERE name = 'winnow.query.groups.reads'";
 
@@ -195,6 +206,72 @@ class MaterializedViewsTest {
     KeptViews.await(db, 1);
     assertThat(KeptViews.answer(db, "TABLE p")).isTrue();
     assertThat(rows(db, "TABLE p")).containsExactly("b|2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "numeric, 1.0, 1.00",
+    "float8, -0, 0",
+    "real, 0, -0",
+    "interval, 1 day, 24:00:00",
+    "bpchar, 'a ', a"
+  })
+  void anAmendmentToAnEqualValueShowsItsOwnSpelling(String type, String first, String second)
+      throws Exception {
+    execute(db, VERSIONED + "; INSERT INTO e VALUES (1, 1, '" + first + "')");
+    execute(
+        db, "CREATE MATERIALIZED VIEW g AS SELECT DISTINCT x::%s FROM latest.e".formatted(type));
+    execute(
+        db, "CREATE MATERIALIZED VIEW m (x) AS SELECT max(x::%s) FROM latest.e".formatted(type));
+    KeptViews.await(db, 3);
+    execute(db, "INSERT INTO e VALUES (1, 2, '" + second + "')");
+    for (String view : List.of("g", "m")) {
+      assertThat(rows(db, "SELECT concat(x) FROM " + view)).containsExactly(second);
+      assertThat(KeptViews.answer(db, "TABLE " + view)).isTrue();
+    }
+  }
+
+  @Test
+  void whatWasKeptOfLatestRowsBeforeAShardWasOutvotedIsNotUsedEvenAfterARestart() throws Exception {
+    execute(db, VERSIONED + "; INSERT INTO e VALUES (1, 1, 'old'), (1, 2, 'new')");
+    Path unversioned = files().getFirst();
+    execute(db, "CREATE MATERIALIZED VIEW g AS SELECT DISTINCT x FROM latest.e");
+    KeptViews.await(db, 2);
+    Path doubted =
+        files().stream().filter(file -> !file.equals(unversioned)).findAny().orElseThrow();
+    byte[] bytes = Files.readAllBytes(doubted);
+    String cached = "SELECT max(x) FROM latest.e";
+    rows(db, cached);
+    long misses = number(db, CACHE_MISSES);
+
+    node.ledger().propose(new OrderCommand.DoubtSupersessions()).join();
+    assertThat(rows(db, cached)).containsExactly("new");
+    assertThat(number(db, CACHE_MISSES)).isEqualTo(misses + 1);
+    stop();
+    Files.write(doubted, bytes);
+    start();
+    KeptViews.await(db, 2);
+    for (int tries = 0; tries < 200 && Files.exists(doubted); tries++) {
+      Pause.millis(50);
+    }
+    assertThat(files()).hasSize(2).contains(unversioned).doesNotContain(doubted);
+    assertThat(rows(db, "TABLE g")).containsExactly("new");
+  }
+
+  @Test
+  void aStoredViewThatCannotBePlannedFailsOnlyItsReaders() throws Exception {
+    View p = Objects.requireNonNull(node.ledger().state().catalog().views().get("p"));
+    String sql = p.sql().replace("sum(", "no_such_function(");
+    View broken =
+        new View(p.id() + 1, "broken", Revision.NONE, sql, p.fields(), p.reads(), p.zone(), true);
+    node.ledger().propose(new RelationCommand.PutView(broken)).join();
+    execute(db, "INSERT INTO t (id, account, amount) VALUES (4, 'b', 2)");
+    assertThat(rows(db, "TABLE p")).containsExactlyInAnyOrder("a|15", "b|3");
+    assertThat(KeptViews.answer(db, "TABLE p")).isTrue();
+    refused("42883", db, "TABLE broken");
+    assertThat(rows(db, "SELECT name, error FROM sys.materialized_views"))
+        .containsExactlyInAnyOrder("p|", "broken|42883");
+    execute(db, "DROP MATERIALIZED VIEW broken");
   }
 
   @Test

@@ -20,7 +20,7 @@ class KeptResultsTest {
   private static final long WATERMARK = 10;
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final Question QUESTION =
-      new Question(new Plan.Input(0, List.of(Type.INT8)), "UTC", 0, false);
+      new Question(new Plan.Input(0, List.of(Type.INT8)), "UTC", 0, 0, false);
 
   private final World world =
       new World(

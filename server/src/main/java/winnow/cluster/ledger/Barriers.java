@@ -8,7 +8,9 @@ package winnow.cluster.ledger;
  * @param shownAt where the rows end of the last transaction that had both rows and changes. Its
  *     changes are in the catalog as soon as the rows are numbered, so a read waits for this
  *     watermark.
+ * @param outvotedAt the index of the last {@link OrderCommand.DoubtSupersessions}. Whatever is kept
+ *     of the latest rows has it in its key.
  */
-public record Barriers(long fence, long shownAt) {
-  static final Barriers NONE = new Barriers(0, 0);
+public record Barriers(long fence, long shownAt, long outvotedAt) {
+  static final Barriers NONE = new Barriers(0, 0, 0);
 }

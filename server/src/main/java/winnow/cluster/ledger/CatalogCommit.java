@@ -102,7 +102,8 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
    * @param before the state without those rows
    */
   LedgerState apply(LedgerState before, LedgerState withRows, long endSeq) {
-    LedgerState state = withRows.with(new Barriers(withRows.barriers().fence(), endSeq));
+    Barriers old = withRows.barriers();
+    LedgerState state = withRows.with(new Barriers(old.fence(), endSeq, old.outvotedAt()));
     if (basis == null) {
       return replay(state, endSeq);
     }

@@ -150,7 +150,8 @@ public sealed interface OrderCommand extends Command {
     @Override
     public LedgerState apply(LedgerState state) {
       Barriers old = state.barriers();
-      return state.with(new Barriers(Math.max(old.fence(), index), old.shownAt()));
+      return state.with(
+          new Barriers(Math.max(old.fence(), index), old.shownAt(), old.outvotedAt()));
     }
   }
 
@@ -159,6 +160,15 @@ public sealed interface OrderCommand extends Command {
     @Override
     public LedgerState apply(LedgerState state) {
       return state.with(state.order().doubt(table, seq));
+    }
+  }
+
+  /** A copy of a key shard was outvoted, and may have told readers of wrong superseded rows. */
+  record DoubtSupersessions() implements OrderCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Barriers old = state.barriers();
+      return state.with(new Barriers(old.fence(), old.shownAt(), state.index()));
     }
   }
 

@@ -172,7 +172,12 @@ final class AggregateCache {
   }
 
   private static Question question(Query query, Plan plan, Plan.Scan scan, boolean candidates) {
-    return new Question(plan, query.zone(), query.floorOf(scan).at(query.watermark()), candidates);
+    return new Question(
+        plan,
+        query.zone(),
+        query.floorOf(scan).at(query.watermark()),
+        scan.mode() == Plan.Mode.LATEST ? query.state().barriers().outvotedAt() : 0,
+        candidates);
   }
 
   private static boolean stands(Version known, Query query, Plan.Scan scan) {

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Ledger;
@@ -72,10 +71,6 @@ final class CachedGroups {
               return new Used(groups, host.nowMillis());
             });
     return used == null ? null : used.groups;
-  }
-
-  Stream<KeptGroups> all() {
-    return kept.values().stream().map(Used::groups);
   }
 
   void tend() {

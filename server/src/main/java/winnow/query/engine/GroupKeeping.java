@@ -90,13 +90,6 @@ final class GroupKeeping {
         });
   }
 
-  /** Has all that relies on what key shards said of superseded rows computed again. */
-  void forgetLatest() {
-    Stream.concat(kept.values().stream(), cached.all())
-        .filter(groups -> groups.layout().subtracts())
-        .forEach(groups -> groups.stack().drop());
-  }
-
   @Nullable KeptGroups find(GroupMessages.Open open) {
     return open.unnamed() == null
         ? kept.get(open.name())
@@ -105,12 +98,20 @@ final class GroupKeeping {
 
   List<GroupMessages.ViewCopy> describe() {
     LedgerState state = ledger.state();
-    return allViews().stream()
-        .flatMap(
-            view ->
-                Stream.ofNullable(kept.get(nameOf(view, state)))
-                    .map(groups -> groups.describe(view.id())))
-        .toList();
+    Stream<GroupMessages.ViewCopy> copies =
+        allViews().stream()
+            .flatMap(
+                view ->
+                    Stream.ofNullable(kept.get(nameOf(view, state)))
+                        .map(groups -> groups.describe(view.id())));
+    Stream<GroupMessages.ViewCopy> unplanned =
+        views.failures().entrySet().stream()
+            .filter(view -> GroupKeepers.of(state.cluster(), view.getKey()).contains(ledger.self()))
+            .map(
+                view ->
+                    new GroupMessages.ViewCopy(
+                        view.getKey(), ledger.self(), 0, 0, 0, view.getValue().code()));
+    return Stream.concat(copies, unplanned).toList();
   }
 
   private List<ViewLayouts.Entry> allViews() {

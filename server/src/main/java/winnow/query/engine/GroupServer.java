@@ -21,7 +21,6 @@ import winnow.query.engine.kept.RunStack;
 import winnow.query.exec.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.read.Fragment;
-import winnow.verdict.shard.ForgetLatestGroups;
 
 /** Answers coordinators from the groups that this node keeps. */
 final class GroupServer {
@@ -68,10 +67,6 @@ final class GroupServer {
         (_, _) ->
             KeeperWork.inBackground(() -> new GroupMessages.Measured(server.keeping.describe())));
     network.listen(GroupMessages.Close.class, loop, (_, close) -> server.close(close.read()));
-    network.listen(
-        ForgetLatestGroups.class,
-        Thread::startVirtualThread,
-        (_, _) -> server.keeping.forgetLatest());
     loop.every(IDLE_MILLIS, server::closeIdle);
     server.keeping.start(loop);
   }

@@ -74,7 +74,8 @@ final class KeptGroups {
 
   /** What it is kept under for a read at this watermark. */
   static String nameOf(KeptLayout layout, LedgerState state, long watermark) {
-    return layout.name(state.catalog().floorOf(layout.shown().table()).at(watermark));
+    String name = layout.name(state.catalog().floorOf(layout.shown().table()).at(watermark));
+    return layout.subtracts() ? name + "_" + state.barriers().outvotedAt() : name;
   }
 
   RunStack stack() {

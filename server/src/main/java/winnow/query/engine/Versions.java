@@ -19,8 +19,12 @@ final class Versions {
   /** Keeping a version this much older serves queries that took their watermark a moment ago. */
   private static final long VERSION_MILLIS = 250;
 
-  /** With {@code candidates}, it asks for the groups among which the plan's top ones were found. */
-  record Question(Plan plan, String zone, long floor, boolean candidates) {}
+  /**
+   * With {@code candidates}, it asks for the groups among which the plan's top ones were found.
+   *
+   * @param outvotedAt the ledger's, if the plan reads the latest rows
+   */
+  record Question(Plan plan, String zone, long floor, long outvotedAt, boolean candidates) {}
 
   /**
    * What a plan makes at every watermark from {@code from} to {@code watermark}.

@@ -18,7 +18,6 @@ import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Workspace;
 import winnow.verdict.index.Supersessions;
-import winnow.verdict.shard.ForgetSupersessions;
 import winnow.verdict.shard.KeyLookup;
 
 /**
@@ -34,6 +33,9 @@ final class SupersededSetFetcher {
 
   private static final long FAR_QUEUE = -1;
   private static final int USUAL_EXTENT_ROWS = 1 << 20;
+
+  /** A table or {@link #FAR_QUEUE}. Scans on either side of an outvoting share no sets. */
+  private record QueueKey(long table, long outvotedAt) {}
 
   private record Asker(
       LedgerState state,
@@ -61,22 +63,14 @@ final class SupersededSetFetcher {
   private final SupersededSets kept;
   private final long scanBytes;
 
-  /** By table, or {@link #FAR_QUEUE}. A queue exists while a read for it is under way. */
-  private final Map<Long, Deque<Asker>> queues = new HashMap<>();
-
-  private int timesForgotten;
+  /** A queue exists while a read for it is under way. */
+  private final Map<QueueKey, Deque<Asker>> queues = new HashMap<>();
 
   SupersededSetFetcher(Host host, KeyLookup keys, Workspace workspace) {
     this.keys = keys;
     this.loop = host.loop("read-superseded");
     this.kept = new SupersededSets(host, loop, workspace);
     this.scanBytes = kept.budgetBytes() / BUDGET_PER_SCAN;
-    host.network().listen(ForgetSupersessions.class, loop, (_, _) -> forget());
-  }
-
-  private void forget() {
-    timesForgotten++;
-    kept.clear();
   }
 
   /** The first pieces of a request, one at least, whose sets may be held at once. */
@@ -84,7 +78,7 @@ final class SupersededSetFetcher {
     int count = 0;
     for (long bytes = 0; count < pieces.size() && bytes < scanBytes; count++) {
       long extent = pieces.get(count).extent();
-      SupersededSet near = kept.nearest(extent, watermark);
+      SupersededSet near = kept.nearest(state, extent, watermark);
       bytes +=
           near != null && Math.abs(near.watermark() - watermark) <= NEAR_SEQS
               ? near.heapBytes()
@@ -107,14 +101,15 @@ final class SupersededSetFetcher {
     if (distance == 0) {
       return CompletableFuture.completedFuture(sets);
     }
-    long queue = distance > NEAR_SEQS ? FAR_QUEUE : table;
+    QueueKey queue =
+        new QueueKey(distance > NEAR_SEQS ? FAR_QUEUE : table, state.barriers().outvotedAt());
     loop.execute(() -> enqueue(queue, asker));
     return asker.sets;
   }
 
   /** The nearest kept set, or the empty one from before the extent's first row. */
   private SupersededSet startFor(Asker asker, long extent) {
-    SupersededSet near = kept.nearest(extent, asker.watermark);
+    SupersededSet near = kept.nearest(asker.state, extent, asker.watermark);
     if (near != null && near.watermark() <= asker.watermark) {
       return near;
     }
@@ -124,7 +119,7 @@ final class SupersededSetFetcher {
         : SupersededSet.empty(firstSeq);
   }
 
-  private void enqueue(long queue, Asker asker) {
+  private void enqueue(QueueKey queue, Asker asker) {
     boolean idle = !queues.containsKey(queue);
     Deque<Asker> waiting = queues.computeIfAbsent(queue, _ -> new ArrayDeque<>());
     waiting.add(asker);
@@ -133,7 +128,7 @@ final class SupersededSetFetcher {
     }
   }
 
-  private void serve(long queue, Deque<Asker> waiting) {
+  private void serve(QueueKey queue, Deque<Asker> waiting) {
     if (waiting.isEmpty()) {
       queues.remove(queue);
       return;
@@ -141,7 +136,7 @@ final class SupersededSetFetcher {
     Fetch fetch = new Fetch();
     do {
       fetch.add(waiting.remove());
-    } while (queue != FAR_QUEUE && !waiting.isEmpty() && fetch.mostBytes < scanBytes);
+    } while (queue.table != FAR_QUEUE && !waiting.isEmpty() && fetch.mostBytes < scanBytes);
     fetch
         .read()
         .whenCompleteAsync(
@@ -165,7 +160,6 @@ final class SupersededSetFetcher {
   private final class Fetch {
     final List<Asker> askers = new ArrayList<>();
     long mostBytes;
-    private final int forgottenBefore = timesForgotten;
 
     /** By extent and watermark. */
     private final Map<Long, Map<Long, Move>> moves = new HashMap<>();
@@ -224,9 +218,7 @@ final class SupersededSetFetcher {
                   (watermark, move) -> {
                     if (move.fromSeq < move.untilSeq) {
                       move.set = move.set.at(watermark, move.between);
-                      if (forgottenBefore == timesForgotten) {
-                        kept.keep(extent, move.set);
-                      }
+                      kept.keep(askers.getFirst().state, extent, move.set);
                     }
                   }));
       for (Asker asker : askers) {

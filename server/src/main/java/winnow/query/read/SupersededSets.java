@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Workspace;
 
 /**
@@ -23,7 +24,10 @@ final class SupersededSets {
 
   private static final Duration IDLE = Duration.ofHours(25);
 
-  private final PooledCache<Long, List<SupersededSet>> byExtent;
+  private record Key(long extent, long outvotedAt) {}
+
+  private final PooledCache<Key, List<SupersededSet>> byExtent;
+  private long lastOutvotedAt;
 
   SupersededSets(Host host, Loop loop, Workspace workspace) {
     byExtent = new PooledCache<>(host, loop, workspace, IDLE, SupersededSets::weigh);
@@ -33,13 +37,9 @@ final class SupersededSets {
     return byExtent.budgetBytes();
   }
 
-  void clear() {
-    byExtent.clear();
-  }
-
-  @Nullable SupersededSet nearest(long extent, long watermark) {
+  @Nullable SupersededSet nearest(LedgerState state, long extent, long watermark) {
     SupersededSet best = null;
-    for (SupersededSet set : of(extent)) {
+    for (SupersededSet set : of(new Key(extent, state.barriers().outvotedAt()))) {
       if (best == null
           || Math.abs(set.watermark() - watermark) < Math.abs(best.watermark() - watermark)) {
         best = set;
@@ -49,19 +49,24 @@ final class SupersededSets {
   }
 
   /** For one thread at a time. */
-  void keep(long extent, SupersededSet made) {
-    List<SupersededSet> sets = new ArrayList<>(of(extent));
+  void keep(LedgerState state, long extent, SupersededSet made) {
+    Key key = new Key(extent, state.barriers().outvotedAt());
+    if (key.outvotedAt > lastOutvotedAt) {
+      lastOutvotedAt = key.outvotedAt;
+      byExtent.clear();
+    }
+    List<SupersededSet> sets = new ArrayList<>(of(key));
     sets.add(made);
     if (sets.size() > SETS_PER_EXTENT) {
       long newest =
           Collections.max(sets, Comparator.comparingLong(SupersededSet::watermark)).watermark();
       sets.remove(sets.getFirst().watermark() == newest ? 1 : 0);
     }
-    byExtent.put(extent, List.copyOf(sets));
+    byExtent.put(key, List.copyOf(sets));
   }
 
-  private List<SupersededSet> of(long extent) {
-    return Objects.requireNonNullElse(byExtent.get(extent), List.of());
+  private List<SupersededSet> of(Key key) {
+    return Objects.requireNonNullElse(byExtent.get(key), List.of());
   }
 
   private static long weigh(List<SupersededSet> sets) {

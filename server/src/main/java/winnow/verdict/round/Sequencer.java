@@ -191,26 +191,16 @@ public final class Sequencer {
       long start = slice.firstSeq() - round.firstSeq();
       if (misjudged.intersects(start, start + slice.rows())) {
         LOG.error("ALARM: the committed verdicts of round {} were outvoted", round.number());
-        doubt(new OrderCommand.Doubt(slice.table(), round.firstSeq()));
+        Distrust.raise(ledger, loop, new OrderCommand.Doubt(slice.table(), round.firstSeq()));
       }
     }
-  }
-
-  private void doubt(OrderCommand.Doubt alarm) {
-    ledger
-        .propose(alarm)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                loop.after(PROPOSAL_PATIENCE_MILLIS, () -> doubt(alarm));
-              }
-            });
   }
 
   private void orderRebuild(Report.Verdict wrong) {
     LOG.warn("Node {} disagrees with its siblings on round {}", wrong.node(), wrong.round());
     host.network()
         .send(wrong.node(), new Outvoted(wrong.round(), wrong.hashFrom(), wrong.hashTo()));
+    Distrust.raiseOnSupersessions(ledger, loop);
   }
 
   private void refresh() {

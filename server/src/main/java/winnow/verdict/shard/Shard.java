@@ -10,7 +10,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.row.SqlState;
-import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
@@ -20,6 +19,7 @@ import winnow.verdict.index.HeldKeys;
 import winnow.verdict.index.IndexFiles;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
+import winnow.verdict.round.Distrust;
 import winnow.verdict.round.Report;
 import winnow.verdict.shard.SliceInbox.Arrivals;
 
@@ -155,17 +155,7 @@ final class Shard {
       LOG.error("key shard {} was outvoted in round {}, and will be rebuilt", name.stem(), round);
       emptiedAtRound = state.order().nextRound();
       indexManager.empty();
-      if (state.catalog().tables().values().stream().anyMatch(Table::isVersioned)) {
-        state
-            .cluster()
-            .members()
-            .keySet()
-            .forEach(
-                node -> {
-                  context.network().send(node, new ForgetSupersessions());
-                  context.network().send(node, new ForgetLatestGroups());
-                });
-      }
+      Distrust.raiseOnSupersessions(context.ledger(), context.loop());
     }
   }
 
