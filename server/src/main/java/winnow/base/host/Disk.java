@@ -42,6 +42,12 @@ public interface Disk {
 
   long freeBytes();
 
+  /**
+   * Says whether large files should wait while the disk is congested, so that feeds' fsyncs stay
+   * quick. They then fall behind, so the caller must end it in time.
+   */
+  default void favourFeeds(boolean favour) {}
+
   /** Empty if its calls cannot hang, as in the simulator. */
   default Optional<DiskCalls> calls() {
     return Optional.empty();

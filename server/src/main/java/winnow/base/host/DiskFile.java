@@ -21,6 +21,14 @@ public interface DiskFile extends AutoCloseable {
     write(position, from);
   }
 
+  /**
+   * As {@link #write}, for a writer that feeds wait for. While they are {@link Disk#favourFeeds
+   * favoured}, it may get much further ahead of the disk.
+   */
+  default void writeDeferrably(long position, ByteBuffer from) {
+    write(position, from);
+  }
+
   /** Makes the content durable. After a failure, nothing written before it can be trusted. */
   void sync();
 

@@ -94,6 +94,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public void favourFeeds(boolean favour) {
+    files.turns.favourFeeds(favour);
+  }
+
+  @Override
   public Optional<DiskCalls> calls() {
     return Optional.of(files.calls);
   }

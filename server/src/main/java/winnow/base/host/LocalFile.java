@@ -73,7 +73,7 @@ final class LocalFile implements DiskFile {
     this.others = others;
     this.path = path;
     this.channel = openBest(path);
-    this.behind = new WriteBehind(this::writeOut);
+    this.behind = new WriteBehind(others.turns, this::writeOut);
   }
 
   private AsynchronousFileChannel openBest(Path name) throws IOException {
@@ -116,9 +116,18 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void write(long position, ByteBuffer from) {
+    writeBehind(position, from, false);
+  }
+
+  @Override
+  public void writeDeferrably(long position, ByteBuffer from) {
+    writeBehind(position, from, true);
+  }
+
+  private void writeBehind(long position, ByteBuffer from, boolean deferrable) {
     int bytes = from.remaining();
     writeLazily(position, from);
-    behind.wrote(position, bytes);
+    behind.wrote(position, bytes, deferrable);
   }
 
   @Override
@@ -131,6 +140,7 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void sync() {
+    behind.awaitDeferred();
     long covered;
     synchronized (this) {
       covered = writes;

@@ -1,13 +1,11 @@
 package winnow.base.host;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
 /**
- * Sends one file's writes to the disk in small steps. All files of the process take turns, a step
- * at a time. Every log's fsync, and so every acknowledgement, waits behind whatever is in the
- * disk's queue, which several large files at once would fill.
+ * Sends one file's writes to the disk in small steps. Every log's fsync, and so every
+ * acknowledgement, waits behind whatever is in the disk's queue, which a large file would fill.
  */
 final class WriteBehind {
   static final long STEP_BYTES = 1 << 20;
@@ -15,46 +13,47 @@ final class WriteBehind {
   /** A writer that is this far ahead of the disk waits for it. */
   static final int MAX_WAITING_STEPS = 3;
 
-  private static final Executor TURNS =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("write-behind").daemon().factory());
-
   /** Returns when a range of the file has reached the disk. */
   interface Step {
     void send(long from, long to);
   }
 
+  private final DiskTurns turns;
   private final Step step;
   private final Semaphore room = new Semaphore(MAX_WAITING_STEPS);
+  private volatile CompletableFuture<?> lastDeferred = CompletableFuture.completedFuture(true);
   private long unsentBytes;
   private long from = Long.MAX_VALUE;
   private long to;
 
-  WriteBehind(Step step) {
+  WriteBehind(DiskTurns turns, Step step) {
+    this.turns = turns;
     this.step = step;
   }
 
-  synchronized void wrote(long position, long bytes) {
+  synchronized void wrote(long position, long bytes, boolean deferrable) {
     from = Math.min(from, position);
     to = Math.max(to, position + bytes);
     unsentBytes += bytes;
     if (unsentBytes >= STEP_BYTES) {
-      queue(from, to);
+      queue(from, to, deferrable);
       unsentBytes = 0;
       from = Long.MAX_VALUE;
       to = 0;
     }
   }
 
-  private void queue(long start, long end) {
-    room.acquireUninterruptibly();
-    TURNS.execute(
-        () -> {
-          try {
-            step.send(start, end);
-          } finally {
-            room.release();
-          }
-        });
+  /** Waits for the deferred steps so far, which an fsync would send all at once. */
+  void awaitDeferred() {
+    lastDeferred.join();
+  }
+
+  private void queue(long start, long end, boolean deferrable) {
+    if (deferrable && (turns.favoursFeeds() || !lastDeferred.isDone())) {
+      lastDeferred = turns.defer(() -> step.send(start, end));
+    } else {
+      room.acquireUninterruptibly();
+      var _ = turns.send(() -> step.send(start, end)).whenComplete((_, _) -> room.release());
+    }
   }
 }

@@ -18,12 +18,25 @@ final class Admission {
   private static final long FORGET_MILLIS = 500;
   private static final long LEAST_WINDOW = 12 << 20;
 
+  /** With this much waiting and under way, senders are limited by the cluster and not by a pace. */
+  static final long FLOOD_COST = 32 << 20;
+
+  /** About 250,000 narrow rows a second. */
+  static final long BRAKED_COST_PER_MILLI = 16 << 10;
+
+  private static final long BRAKED_BURST_MILLIS = 100;
+
+  /** Smaller statements are never braked. */
+  static final long LEAST_BRAKED_COST = 256 << 10;
+
   private record Waiting(long start, long arrival, PendingWrite write) {}
 
   private final long maxWindow;
   private final PriorityQueue<Waiting> queue =
       new PriorityQueue<>(
-          Comparator.comparingLong(Waiting::start).thenComparingLong(Waiting::arrival));
+          Comparator.comparingLong(Waiting::start)
+              .thenComparingLong(waiting -> waiting.write.cost())
+              .thenComparingLong(Waiting::arrival));
   private final Map<Long, Long> finishByFeed = new HashMap<>();
   private long virtualTime;
   private long latestFinish;
@@ -33,6 +46,9 @@ final class Admission {
   private long lentCost;
   private long window;
   private long period;
+  private long floodedUntilMillis = Long.MIN_VALUE;
+  private long brakedUntilMillis = Long.MIN_VALUE;
+  private boolean braking;
 
   Admission(long maxWindow) {
     this.maxWindow = maxWindow;
@@ -41,6 +57,15 @@ final class Admission {
 
   long waitingCost() {
     return waitingCost;
+  }
+
+  boolean isFlooded(long nowMillis) {
+    return nowMillis < floodedUntilMillis;
+  }
+
+  /** Says whether large statements are to be let in at a low rate. */
+  void brake(boolean on) {
+    braking = on;
   }
 
   void offer(PendingWrite statement) {
@@ -59,7 +84,10 @@ final class Admission {
   /** The next statement, if there is room for it. It counts until it is released. */
   @Nullable PendingWrite poll(long nowMillis) {
     forgetIdleFeeds(nowMillis);
-    if (queue.isEmpty() || !hasRoom()) {
+    if (waitingCost + admittedCost >= FLOOD_COST) {
+      floodedUntilMillis = nowMillis + FORGET_MILLIS;
+    }
+    if (queue.isEmpty() || !hasRoom() || !passesBrake(queue.element().write.cost(), nowMillis)) {
       return null;
     }
     Waiting next = queue.remove();
@@ -111,6 +139,18 @@ final class Admission {
                 && withdrawn.add(waiting.write));
     withdrawn.forEach(statement -> waitingCost -= statement.cost());
     return withdrawn;
+  }
+
+  private boolean passesBrake(long cost, long nowMillis) {
+    if (!braking || cost < LEAST_BRAKED_COST) {
+      return true;
+    }
+    if (nowMillis < brakedUntilMillis) {
+      return false;
+    }
+    long fromMillis = Math.max(brakedUntilMillis, nowMillis - BRAKED_BURST_MILLIS);
+    brakedUntilMillis = fromMillis + cost / BRAKED_COST_PER_MILLI;
+    return true;
   }
 
   private boolean hasRoom() {

@@ -31,6 +31,7 @@ public final class Writer implements Ingest {
   private final Counter rowsOffered;
   private final Accounts accounts;
   private final LargeWrites large;
+  private final FreezingDebt debt;
   private final TreeMap<Long, TableWriter> tables = new TreeMap<>();
 
   /** Those with unanswered writes. Only they cost anything for each entry and statement. */
@@ -61,6 +62,7 @@ public final class Writer implements Ingest {
     this.beatMillis = Pace.beatMillis(context.host().settings());
     this.accounts = new Accounts(context.host(), context.ledger(), context.loop());
     this.large = new LargeWrites(context, accounts, this::pumpSoon);
+    this.debt = new FreezingDebt(context.ledger().self());
     this.rowsOffered = context.host().meters().counter("winnow.ingest.rows");
   }
 
@@ -216,6 +218,7 @@ public final class Writer implements Ingest {
     pumping = false;
     long now = context.host().nowMillis();
     Admission admission = context.admission();
+    weighDebt(now);
     for (PendingWrite next = admission.poll(now); next != null; next = admission.poll(now)) {
       admit(next);
     }
@@ -225,7 +228,7 @@ public final class Writer implements Ingest {
     context.joints().pump();
     busy.values().removeIf(table -> !table.isBusy());
     large.pump();
-    boolean anyWaits = !busy.isEmpty() || large.isBusy();
+    boolean anyWaits = !busy.isEmpty() || large.isBusy() || admission.waitingCost() > 0;
     boolean wasAttentive = attentive;
     attentive = anyWaits || context.feeds().awaitsVerdicts();
     if (attentive && !wasAttentive) {
@@ -235,6 +238,13 @@ public final class Writer implements Ingest {
       checking = true;
       context.loop().after(CHECK_MILLIS, () -> check(now));
     }
+  }
+
+  private void weighDebt(long nowMillis) {
+    debt.look(context.ledger().state(), nowMillis);
+    boolean flooded = context.admission().isFlooded(nowMillis);
+    context.admission().brake(flooded && debt.isOverdue());
+    context.host().disk().favourFeeds(!flooded && debt.mayGrow());
   }
 
   private void admit(PendingWrite write) {

@@ -6,9 +6,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Advice;
@@ -200,6 +202,10 @@ final class KeyLog implements AutoCloseable {
     return warmth.isCold(written(), blocks, i -> position(nominated.page(i)));
   }
 
+  boolean seemsCached(RandomGenerator random) {
+    return Warmth.seemsCached(written(), random);
+  }
+
   /** Reads into a cached page, so that many cache misses can overlap. */
   long touch(int page) {
     MemorySegment written = mapped;
@@ -254,7 +260,7 @@ final class KeyLog implements AutoCloseable {
   }
 
   private void drain() {
-    file.write(position(bufferedPage), buffer, 0, blockStart);
+    file.writeDeferrably(position(bufferedPage), ByteBuffer.wrap(buffer, 0, blockStart));
     bufferedPage = openPage();
     blockStart = 0;
     end = HEADER_BYTES;

@@ -33,7 +33,7 @@ final class Cutter {
   /** A small cluster's rounds are this long while they have few rows, and no client awaits them. */
   private static final long LAZY_MILLIS = 80;
 
-  private static final int FEW_OF_PROMPT_ROWS = 4;
+  private static final int FEW_OF_COLD_ROWS = 4;
 
   /** A client that has awaited its rows is expected to do so again for this long. */
   private static final long EXPECTANT_MILLIS = 1_000;
@@ -91,7 +91,7 @@ final class Cutter {
         && !grants.pace(state).large()
         && awaitedSeq <= order.watermark()
         && order.backlog().isEmpty()
-        && order.numbered() - order.watermark() < grants.promptRows(state);
+        && order.numbered() - order.watermark() < grants.coldRows(state);
   }
 
   private static double mostSlices(Pace pace) {
@@ -155,7 +155,7 @@ final class Cutter {
     }
     Pace pace = grants.pace(state);
     boolean few =
-        order.numbered() - order.sealed() < grants.promptRows(state) / FEW_OF_PROMPT_ROWS
+        order.numbered() - order.sealed() < grants.coldRows(state) / FEW_OF_COLD_ROWS
             && order.tail().size() < mostSlices(pace) / 2;
     return roundMillis + Math.max(pace.mostMillis(), few && !pace.large() ? LAZY_MILLIS : 0);
   }

@@ -16,9 +16,10 @@ class WriteBehindTest {
 
   @Test
   void smallWritesAreSentTogetherOnceTheyMakeAStep() throws InterruptedException {
-    WriteBehind file = new WriteBehind((from, to) -> steps.add(List.of(from, to)));
+    WriteBehind file =
+        new WriteBehind(new DiskTurns(8), (from, to) -> steps.add(List.of(from, to)));
     for (long at = 0; at < 2 * STEP_BYTES; at += STEP_BYTES / 4) {
-      file.wrote(at, STEP_BYTES / 4);
+      file.wrote(at, STEP_BYTES / 4, false);
     }
     assertThat(steps.take()).containsExactly(0L, STEP_BYTES);
     assertThat(steps.take()).containsExactly(STEP_BYTES, 2 * STEP_BYTES);
@@ -27,12 +28,12 @@ class WriteBehindTest {
   @Test
   void aWriterFarAheadOfTheDiskWaitsForIt() throws InterruptedException {
     Semaphore disk = new Semaphore(0);
-    WriteBehind file = new WriteBehind((_, _) -> disk.acquireUninterruptibly());
+    WriteBehind file = new WriteBehind(new DiskTurns(8), (_, _) -> disk.acquireUninterruptibly());
     Thread writer =
         Thread.startVirtualThread(
             () -> {
               for (int step = 0; step <= MAX_WAITING_STEPS; step++) {
-                file.wrote(step * STEP_BYTES, STEP_BYTES);
+                file.wrote(step * STEP_BYTES, STEP_BYTES, false);
               }
             });
     try {

@@ -61,6 +61,26 @@ class AdmissionTest {
     assertThat(admitBurst(wide, 240_000, 400)).isEqualTo(20);
   }
 
+  @Test
+  void aBrakedFloodGoesOnSlowlyAndALightFeedPassesIt() {
+    Admission wide = new Admission(48 << 20);
+    wide.brake(true);
+    for (int feed = 10; feed < 30; feed++) {
+      wide.offer(statement(feed, 1, 2_000_000 / SCALE));
+    }
+    long cost = 0;
+    for (long now = 0; now <= 1_000; now++) {
+      PendingWrite next = wide.poll(now);
+      cost += next == null ? 0 : next.cost();
+    }
+    wide.offer(statement(LIGHT, 1, 10));
+
+    assertThat(cost - 1_000 * Admission.BRAKED_COST_PER_MILLI).isBetween(0L, 4_000_000L);
+    assertThat(wide.poll(1_000).feed()).isEqualTo(LIGHT);
+    assertThat(wide.isFlooded(1_000)).isTrue();
+    assertThat(wide.isFlooded(2_000)).isFalse();
+  }
+
   /** Offers 40 MB in 20 pieces, numbers those that are admitted at once, and counts them. */
   private static int admitBurst(Admission admission, long nowMillis, long numberingMillis) {
     for (int piece = 0; piece < 20; piece++) {

@@ -44,6 +44,7 @@ public final class Accounts {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
+  private final PromptRows prompt;
   private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
   private final PriorityQueue<Numbered> unjudged =
       new PriorityQueue<>(Comparator.comparingLong(Numbered::endSeq));
@@ -53,6 +54,7 @@ public final class Accounts {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
+    prompt = new PromptRows(host);
     terms = Terms.of(ledger.state().cluster(), host);
     loop.every(SWEEP_MILLIS, this::sweep);
   }
@@ -96,7 +98,7 @@ public final class Accounts {
    */
   public CompletableFuture<Long> whenPrompt(long endSeq) {
     LedgerState state = ledger.state();
-    long needed = endOfRound(state, endSeq) - terms().coldRows();
+    long needed = endOfRound(state, endSeq) - prompt.at(state.watermark(), terms());
     if (needed <= state.watermark()) {
       return CompletableFuture.completedFuture(endSeq);
     }

@@ -24,6 +24,7 @@ public final class Grants {
   private record Grant(long judgedSeq, long atMillis) {}
 
   private final Host host;
+  private final PromptRows prompt;
   private final Credit credit = new Credit();
   private final Map<Copy, Grant> grants = new HashMap<>();
   private Terms terms;
@@ -33,6 +34,7 @@ public final class Grants {
 
   public Grants(Host host, LedgerState state) {
     this.host = host;
+    prompt = new PromptRows(host);
     terms = Terms.of(state.cluster(), host);
   }
 
@@ -70,6 +72,11 @@ public final class Grants {
 
   /** How many rows beyond the watermark are acknowledged as soon as they are numbered. */
   public long promptRows(LedgerState state) {
+    return prompt.at(state.watermark(), terms(state));
+  }
+
+  /** The floor of {@link #promptRows}. */
+  public long coldRows(LedgerState state) {
     return terms(state).coldRows();
   }
 

@@ -1,0 +1,90 @@
+package winnow.base.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DiskTurnsTest {
+  private final DiskTurns turns = new DiskTurns(8);
+  private final CompletableFuture<Boolean> free = new CompletableFuture<>();
+  private final List<CompletableFuture<Void>> steps = new ArrayList<>();
+  private final StringBuilder sent = new StringBuilder();
+
+  @BeforeEach
+  void occupyTheDisk() {
+    CompletableFuture<Boolean> begun = new CompletableFuture<>();
+    steps.add(
+        turns.send(
+            () -> {
+              begun.complete(true);
+              free.join();
+            }));
+    begun.join();
+    turns.favourFeeds(true);
+  }
+
+  @AfterEach
+  void freeIt() {
+    free.complete(true);
+  }
+
+  @Test
+  void deferredStepsGoLastWhileFeedsAreFavoured() {
+    queue("ddUU");
+    assertThat(order()).isEqualTo("UUdd");
+  }
+
+  @Test
+  void andFirstOnceTheyAreNot() {
+    queue("UUdd");
+    turns.favourFeeds(false);
+    assertThat(order()).isEqualTo("ddUU");
+  }
+
+  @Test
+  void tooManyGoFirstAndHoldUpTheirWriter() throws InterruptedException {
+    queue("Udddddddd");
+    Thread writer = Thread.startVirtualThread(() -> turns.defer(() -> {}).join());
+    assertThat(writer.join(Duration.ofMillis(100))).isFalse();
+
+    assertThat(order()).startsWith("d").endsWith("dddddd");
+    assertThat(writer.join(Duration.ofSeconds(30))).isTrue();
+  }
+
+  @Test
+  void aSlowStepIsFollowedByARest() {
+    Stopwatch rest = Stopwatch.createUnstarted();
+    steps.add(
+        turns.send(
+            () -> {
+              Uninterruptibles.sleepUninterruptibly(DiskTurns.LONGEST_REST);
+              rest.start();
+            }));
+    steps.add(turns.send(rest::stop));
+    order();
+
+    assertThat(rest.elapsed()).isGreaterThanOrEqualTo(DiskTurns.LONGEST_REST);
+  }
+
+  /** Queues a deferred step for each d, and a usual one for each U. */
+  private void queue(String kinds) {
+    for (String kind : kinds.split("", 0)) {
+      Runnable step = () -> sent.append(kind);
+      steps.add(kind.equals("d") ? turns.defer(step) : turns.send(step));
+    }
+  }
+
+  private String order() {
+    freeIt();
+    steps.forEach(CompletableFuture::join);
+    return sent.toString();
+  }
+}
