@@ -120,14 +120,14 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
-  public void writeDeferrably(long position, ByteBuffer from) {
+  public void writeUrgently(long position, ByteBuffer from) {
     writeBehind(position, from, true);
   }
 
-  private void writeBehind(long position, ByteBuffer from, boolean deferrable) {
+  private void writeBehind(long position, ByteBuffer from, boolean urgent) {
     int bytes = from.remaining();
     writeLazily(position, from);
-    behind.wrote(position, bytes, deferrable);
+    behind.wrote(position, bytes, urgent);
   }
 
   @Override
@@ -140,7 +140,7 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void sync() {
-    behind.awaitDeferred();
+    behind.awaitUrgent();
     long covered;
     synchronized (this) {
       covered = writes;
