@@ -25,7 +25,7 @@ public interface DiskFile extends AutoCloseable {
    * As {@link #write}, for a writer that feeds wait for. While they are {@link Disk#favourFeeds
    * favoured}, it may get much further ahead of the disk.
    */
-  default void writeUrgently(long position, ByteBuffer from) {
+  default void writeDeferrably(long position, ByteBuffer from) {
     write(position, from);
   }
 

@@ -1,13 +1,12 @@
 package winnow.base.host;
 
+import com.google.common.util.concurrent.Monitor;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.Queue;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,24 +16,33 @@ import java.util.concurrent.TimeUnit;
  */
 final class DiskTurns {
   /** A step that takes longer has stood in the disk's queue, as the feeds' fsyncs then do. */
-  private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private static final int REST_PER_DELAY = 2;
   static final Duration LONGEST_REST = Duration.ofMillis(50);
+
+  /** Bounds the wait of an fsync behind deferred steps. */
+  private static final long LONGEST_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final Executor THREAD =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("write-behind").daemon().factory());
 
-  private final Queue<Runnable> usual = new ConcurrentLinkedQueue<>();
-  private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
-  private final Semaphore urgentRoom;
-  private final int littleRoom;
+  private record Waiting(Runnable step, long sinceNanos) {}
+
+  private final int mostDeferred;
+  private final Monitor monitor = new Monitor();
+  private final ArrayDeque<Waiting> usual = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> deferred = new ArrayDeque<>();
+  private final Monitor.Guard canDefer;
   private volatile boolean favoursFeeds;
 
-  DiskTurns(int mostUrgent) {
-    urgentRoom = new Semaphore(mostUrgent);
-    littleRoom = mostUrgent / 8;
+  /** A rest would then hold up a writer that feeds wait for. Only the thread uses it. */
+  private boolean nearlyFull;
+
+  DiskTurns(int mostDeferred) {
+    this.mostDeferred = mostDeferred;
+    canDefer = monitor.newGuard(() -> deferred.size() < mostDeferred);
   }
 
   void favourFeeds(boolean favour) {
@@ -46,28 +54,49 @@ final class DiskTurns {
   }
 
   CompletableFuture<Void> send(Runnable step) {
-    return add(usual, step);
+    monitor.enter();
+    return addAndLeave(usual, step);
   }
 
-  /** Has a step sent before the usual ones. The caller waits only while very many such do. */
-  CompletableFuture<Void> sendUrgently(Runnable step) {
-    urgentRoom.acquireUninterruptibly();
-    return add(urgent, step).whenComplete((_, _) -> urgentRoom.release());
+  /** Has a step sent when no other waits, or once it is old or many are deferred. */
+  CompletableFuture<Void> defer(Runnable step) {
+    monitor.enterWhenUninterruptibly(canDefer);
+    return addAndLeave(deferred, step);
   }
 
-  private CompletableFuture<Void> add(Queue<Runnable> queue, Runnable step) {
-    CompletableFuture<Void> sent = CompletableFuture.runAsync(step, queue::add);
-    THREAD.execute(this::takeTurn);
-    return sent;
+  private CompletableFuture<Void> addAndLeave(ArrayDeque<Waiting> queue, Runnable step) {
+    try {
+      return CompletableFuture.runAsync(
+          step, task -> queue.add(new Waiting(task, System.nanoTime())));
+    } finally {
+      monitor.leave();
+      THREAD.execute(this::takeTurn);
+    }
   }
 
   private void takeTurn() {
     long startNanos = System.nanoTime();
-    (urgent.isEmpty() ? usual : urgent).remove().run();
+    next(startNanos).run();
     long delayNanos = System.nanoTime() - startNanos - PROMPT_NANOS;
-    if (favoursFeeds && delayNanos > 0 && urgentRoom.availablePermits() > littleRoom) {
+    if (favoursFeeds && !nearlyFull && delayNanos > 0) {
       Uninterruptibles.sleepUninterruptibly(
           Math.min(REST_PER_DELAY * delayNanos, LONGEST_REST.toNanos()), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private Runnable next(long nowNanos) {
+    monitor.enter();
+    try {
+      nearlyFull = deferred.size() > mostDeferred * 7 / 8;
+      Waiting oldest = deferred.peek();
+      boolean pressing =
+          oldest != null
+              && (!favoursFeeds
+                  || nearlyFull
+                  || nowNanos - oldest.sinceNanos > LONGEST_DEFERRAL_NANOS);
+      return (pressing || usual.isEmpty() ? deferred : usual).remove().step;
+    } finally {
+      monitor.leave();
     }
   }
 }

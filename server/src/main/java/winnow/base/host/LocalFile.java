@@ -120,14 +120,14 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
-  public void writeUrgently(long position, ByteBuffer from) {
+  public void writeDeferrably(long position, ByteBuffer from) {
     writeBehind(position, from, true);
   }
 
-  private void writeBehind(long position, ByteBuffer from, boolean urgent) {
+  private void writeBehind(long position, ByteBuffer from, boolean deferrable) {
     int bytes = from.remaining();
     writeLazily(position, from);
-    behind.wrote(position, bytes, urgent);
+    behind.wrote(position, bytes, deferrable);
   }
 
   @Override
@@ -140,7 +140,7 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void sync() {
-    behind.awaitUrgent();
+    behind.awaitDeferred();
     long covered;
     synchronized (this) {
       covered = writes;

@@ -25,7 +25,7 @@ final class OpenFiles {
 
   final DiskCalls calls = new DiskCalls();
 
-  /** Urgent steps stay in the page cache, and take at most a quarter of the heap's size there. */
+  /** Deferred steps stay in the page cache, and take at most a quarter of the heap's size there. */
   final DiskTurns turns =
       new DiskTurns(
           Math.clamp(Runtime.getRuntime().maxMemory() / 4 / WriteBehind.STEP_BYTES, 8, 1024));

@@ -21,7 +21,7 @@ final class WriteBehind {
   private final DiskTurns turns;
   private final Step step;
   private final Semaphore room = new Semaphore(MAX_WAITING_STEPS);
-  private volatile CompletableFuture<?> lastUrgent = CompletableFuture.completedFuture(true);
+  private volatile CompletableFuture<?> lastDeferred = CompletableFuture.completedFuture(true);
   private long unsentBytes;
   private long from = Long.MAX_VALUE;
   private long to;
@@ -31,26 +31,26 @@ final class WriteBehind {
     this.step = step;
   }
 
-  synchronized void wrote(long position, long bytes, boolean urgent) {
+  synchronized void wrote(long position, long bytes, boolean deferrable) {
     from = Math.min(from, position);
     to = Math.max(to, position + bytes);
     unsentBytes += bytes;
     if (unsentBytes >= STEP_BYTES) {
-      queue(from, to, urgent);
+      queue(from, to, deferrable);
       unsentBytes = 0;
       from = Long.MAX_VALUE;
       to = 0;
     }
   }
 
-  /** Waits for the urgent steps so far, which an fsync would send all at once. */
-  void awaitUrgent() {
-    lastUrgent.join();
+  /** Waits for the deferred steps so far, which an fsync would send all at once. */
+  void awaitDeferred() {
+    lastDeferred.join();
   }
 
-  private void queue(long start, long end, boolean urgent) {
-    if (urgent && turns.favoursFeeds()) {
-      lastUrgent = turns.sendUrgently(() -> step.send(start, end));
+  private void queue(long start, long end, boolean deferrable) {
+    if (deferrable && (turns.favoursFeeds() || !lastDeferred.isDone())) {
+      lastDeferred = turns.defer(() -> step.send(start, end));
     } else {
       room.acquireUninterruptibly();
       var _ = turns.send(() -> step.send(start, end)).whenComplete((_, _) -> room.release());

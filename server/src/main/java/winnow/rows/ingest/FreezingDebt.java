@@ -17,7 +17,7 @@ final class FreezingDebt {
   static final long STUCK_MILLIS = 30_000;
 
   /** Feeds are favoured while a node holds fewer closed rows than this. */
-  static final long MOST_ROWS = 48 << 20;
+  static final long MOST_ROWS = 24 << 20;
 
   private final int self;
   private Map<Long, Long> closedMillis = Map.of();

@@ -260,7 +260,7 @@ final class KeyLog implements AutoCloseable {
   }
 
   private void drain() {
-    file.writeUrgently(position(bufferedPage), ByteBuffer.wrap(buffer, 0, blockStart));
+    file.writeDeferrably(position(bufferedPage), ByteBuffer.wrap(buffer, 0, blockStart));
     bufferedPage = openPage();
     blockStart = 0;
     end = HEADER_BYTES;

@@ -37,18 +37,25 @@ class DiskTurnsTest {
   }
 
   @Test
-  void urgentStepsGoFirst() {
-    queue("--UU");
-    assertThat(order()).isEqualTo("UU--");
+  void deferredStepsGoLastWhileFeedsAreFavoured() {
+    queue("ddUU");
+    assertThat(order()).isEqualTo("UUdd");
   }
 
   @Test
-  void tooManyHoldUpTheirWriter() throws InterruptedException {
-    queue("UUUUUUUU");
-    Thread writer = Thread.startVirtualThread(() -> turns.sendUrgently(() -> {}).join());
+  void andFirstOnceTheyAreNot() {
+    queue("UUdd");
+    turns.favourFeeds(false);
+    assertThat(order()).isEqualTo("ddUU");
+  }
+
+  @Test
+  void tooManyGoFirstAndHoldUpTheirWriter() throws InterruptedException {
+    queue("Udddddddd");
+    Thread writer = Thread.startVirtualThread(() -> turns.defer(() -> {}).join());
     assertThat(writer.join(Duration.ofMillis(100))).isFalse();
 
-    assertThat(order()).hasSize(8);
+    assertThat(order()).startsWith("d").endsWith("dddddd");
     assertThat(writer.join(Duration.ofSeconds(30))).isTrue();
   }
 
@@ -67,11 +74,11 @@ class DiskTurnsTest {
     assertThat(rest.elapsed()).isGreaterThanOrEqualTo(DiskTurns.LONGEST_REST);
   }
 
-  /** Queues an urgent step for each U, and a usual one for each dash. */
+  /** Queues a deferred step for each d, and a usual one for each U. */
   private void queue(String kinds) {
     for (String kind : kinds.split("", 0)) {
       Runnable step = () -> sent.append(kind);
-      steps.add(kind.equals("U") ? turns.sendUrgently(step) : turns.send(step));
+      steps.add(kind.equals("d") ? turns.defer(step) : turns.send(step));
     }
   }
 
