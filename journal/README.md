@@ -31,6 +31,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Small statements: pipelining, and a beat for trickles](small-statements.md)
 - [The fixed cost of a statement, and what caps the unpaced rate](fixed-costs.md)
 - [One connection that awaits large statements](large-statements.md)
+- [Feeds behind a full disk queue](feeds-on-a-full-disk-queue.md)
 - [The tail of acknowledgements](acknowledgement-tail.md)
 - [Where the time of ingest goes](ingest-speed.md)
 - [Parsing rows](parsing-rows.md)

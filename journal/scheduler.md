@@ -121,7 +121,7 @@ achieved 2.35, 2.99 and 2.98, and this code in turn 2.98, 2.90 and 2.49. On a bu
 
 ## Not done
 
-- The rush has no slack at its start. Next to try: hold back freezing and merges while syncs are slow.
+- The rush has no slack at its start. [A later entry](feeds-on-a-full-disk-queue.md) takes that up.
 - Aggregates of over 6 MB are not kept.
 - A report of several scans is several kinds on a holder, and so gets more than one share there.
 - If every copy of some rows is down, a herd of shuffles is refused only a few at a time.
