@@ -34,7 +34,7 @@ public enum HeapShare {
   /** Aggregates of frozen segments. */
   AGGREGATE_CACHE(2),
   /** The indexes of the files of materialized views. */
-  KEPT_GROUPS(1),
+  KEPT_GROUPS(0.5),
   /** The footers and column indexes of segments that stay open between their uses. */
   OPEN_SEGMENTS(2),
   /** Summaries of unfrozen extents. */
@@ -42,9 +42,9 @@ public enum HeapShare {
   /** Recent ledger entries, for nodes that have fallen behind. */
   LEDGER_HISTORY(1);
 
-  private final int percent;
+  private final double percent;
 
-  HeapShare(int percent) {
+  HeapShare(double percent) {
     this.percent = percent;
   }
 
@@ -53,6 +53,6 @@ public enum HeapShare {
   }
 
   public long of(long heapBytes) {
-    return heapBytes * percent / 100;
+    return (long) (heapBytes * percent / 100);
   }
 }
