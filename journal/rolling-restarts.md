@@ -29,6 +29,9 @@ them lambdas, in a hand-over of 229 ms. Rehearsing an election at each start, or
 
 **A bug that only 39 nodes showed.** The mark waited until the node could vote. One that is no voter never has the pages of times, so from a cluster's fourth minute on, each zone took 135 s to come back instead of 23.
 
+**39 nodes, a zone at a time.** `winnow promises --upgrade --nodes 39 --zones 3 --rate 2000 --hold 3 --seed 1 --memory 256m --aim leader,follower --faults kill,pause,isolate,power_loss,lag,wipe,restore,reset`
+then broke no promise, on 11 shared cores. It took 653 s and checked 3.4 million rows. No call failed on a spared node, and the watermark stood still for 4.5 s at most.
+
 ## Levels
 
 **Problem.** Each new field, case and message had to be guarded by hand. One that was forgotten would reach the ledger, and stop every node of the earlier release.
