@@ -22,6 +22,12 @@ final class Blocks {
   static final int WORDS = BYTES / Long.BYTES - 1;
   static final int BUFFERED = 1024;
 
+  /**
+   * A smaller file is read by calls. Such runs are many and soon merged, and ending a mapping waits
+   * for every running thread, which takes long on a busy machine.
+   */
+  private static final int LEAST_MAPPED_BYTES = 32 << 10;
+
   private static final int SEAL_AT = WORDS * Long.BYTES;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -33,6 +39,7 @@ final class Blocks {
 
   private final String name;
   private final DiskFile file;
+  private final boolean small;
   private final MemorySegment mapped;
   private final long salt;
   private final long first;
@@ -42,7 +49,8 @@ final class Blocks {
   Blocks(String name, DiskFile file, long salt, long first, long count) {
     this.name = name;
     this.file = file;
-    this.mapped = file.mapForProbes();
+    this.small = file.size() < LEAST_MAPPED_BYTES;
+    this.mapped = small ? MemorySegment.NULL : file.mapForProbes();
     this.salt = salt;
     this.first = first;
     this.count = count;
@@ -72,7 +80,7 @@ final class Blocks {
    * @param span how many blocks one read from the disk should take
    */
   Cursor probe(boolean cold, int span) {
-    return new Cursor(cold ? span : 1, cold, 0);
+    return small ? new Cursor((int) count, true, 0) : new Cursor(cold ? span : 1, cold, 0);
   }
 
   /** See {@link DiskFile#readOnce}. */
@@ -141,14 +149,14 @@ final class Blocks {
     }
 
     private void fill(long block) {
-      windowBlock = block;
-      windowEnd = Math.min(count, block + window.length / BYTES);
+      windowBlock = window.length / BYTES < count ? block : 0;
+      windowEnd = Math.min(count, windowBlock + window.length / BYTES);
       if (block < aheadUntil) {
         int windows = windowEnd < aheadUntil ? 2 : 1;
         Advice.prefetch(mapped, position(block), (long) windows * window.length);
       }
       if (byCalls) {
-        file.read(position(block), window, 0, (int) (windowEnd - block) * BYTES);
+        file.read(position(windowBlock), window, 0, (int) (windowEnd - windowBlock) * BYTES);
       } else {
         MemorySegment.copy(mapped, ValueLayout.JAVA_BYTE, position(block), window, 0, BYTES);
       }

@@ -37,6 +37,12 @@ public final class KeyIndex implements AutoCloseable {
   /** An amendment takes several times the memory of another row while it is judged. */
   private static final int AMENDED_BATCH_ROWS = 1 << 14;
 
+  /**
+   * A batch that would fill more becomes one run, through a memtable of its own. That is smaller
+   * than the batch, and goes with it.
+   */
+  private static final int MOST_MEMTABLES_A_BATCH = 8;
+
   private final IndexFiles files;
   private final KeySource source;
   private final KeyHash hash;
@@ -496,9 +502,18 @@ public final class KeyIndex implements AutoCloseable {
 
   private void enter(KeyBatch batch, Rulings rulings) {
     Entering entering = new Entering(batch, rulings, fingerprintBits);
+    int neededBytes = Memtable.bytesFor(rulings.count);
+    boolean apart = neededBytes > MOST_MEMTABLES_A_BATCH * memtableBytes();
+    if (apart) {
+      emptyMemtable();
+      guard.locked(() -> runs.enlargeMemtable(neededBytes));
+    }
     while (!entering.isDone()) {
       guard.locked(() -> entering.step(runs, log));
       makeRoom();
+    }
+    if (apart) {
+      emptyMemtable();
     }
     logBytes = guard.get(log::sizeBytes);
     advance(batch.seq(batch.pieces.size() - 1, batch.rows() - 1) + 1);
@@ -514,6 +529,10 @@ public final class KeyIndex implements AutoCloseable {
     }
   }
 
+  private int memtableBytes() {
+    return budget.memtableBytes(rising.needsFilter());
+  }
+
   private void makeRoom() {
     if (runs.memtable().isFull()) {
       emptyMemtable();
@@ -522,7 +541,7 @@ public final class KeyIndex implements AutoCloseable {
 
   /** Turns the memtable into a run, while look-ups go on reading it. Only in the judging turn. */
   private void emptyMemtable() {
-    int maxBytes = budget.memtableBytes(rising.needsFilter());
+    int maxBytes = memtableBytes();
     if (runs.memtable().count() == 0) {
       guard.locked(() -> runs.renewMemtable(maxBytes));
       return;

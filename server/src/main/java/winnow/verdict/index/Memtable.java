@@ -28,6 +28,11 @@ final class Memtable {
     slots = new long[sizes.length * STRIDE];
   }
 
+  /** The size at which so many entries are unlikely to fill any bucket. */
+  static int bytesFor(int entries) {
+    return Math.ceilDiv(entries, BUCKET_SLOTS * 3 / 4) * MIN_BYTES;
+  }
+
   int bytes() {
     return slots.length * Long.BYTES;
   }

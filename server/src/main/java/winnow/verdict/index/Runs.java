@@ -117,6 +117,11 @@ final class Runs implements AutoCloseable {
     }
   }
 
+  /** The memtable must be empty. It has this size until it is next renewed. */
+  void enlargeMemtable(int bytes) {
+    memtable = new Memtable(bytes);
+  }
+
   int takeId() {
     return nextId++;
   }

@@ -46,6 +46,31 @@ class MergesTest {
   }
 
   @Test
+  void aCopyWithLittleMemoryCatchesUpInFewRuns() {
+    int rows = 50_000;
+    long memory = 64 << 10;
+    Disk disk = new LocalDisk(folder);
+    IndexFiles files = new IndexFiles(disk, "a");
+    try (KeyIndex index = KeyIndex.open(files, new KeyHash(42), 64, memory, 1)) {
+      for (int first = 0; first < 3 * rows; first += rows) {
+        int[] offsets = IntStream.range(0, rows).toArray();
+        KeyPiece piece = new KeyPiece(TABLE, first, first, offsets, keys(first, first + rows));
+        index.adopt(new Stretch(List.of(piece), first + rows));
+        assertThat(index.memoryBytes()).isLessThanOrEqualTo(memory);
+      }
+      assertThat(disk.list("keys").stream().filter(name -> name.endsWith(".run")).count())
+          .isLessThan(10);
+      assertHasEveryKey(index);
+      index.tidy();
+      index.checkpoint();
+    }
+    try (KeyIndex index = KeyIndex.open(files, new KeyHash(42), 64, memory, 1)) {
+      assertHasEveryKey(index);
+      assertThat(disk.list("keys").size()).isLessThan(10);
+    }
+  }
+
+  @Test
   void aMergeBuffersLittleBesideItsShardsMemory() {
     Budget budget = new Budget(1 << 20);
     Runs runs = new Runs(new IndexFiles(new LocalDisk(folder), "a"), 1, budget);
