@@ -46,7 +46,7 @@ public final class SimNode {
     return linkMillis;
   }
 
-  void setLinkMillis(long changed) {
+  public void setLinkMillis(long changed) {
     linkMillis = changed;
   }
 

@@ -72,6 +72,33 @@ class JudgingTest {
   }
 
   @Test
+  void aRestartThatTakesAMinuteMovesNoRange() {
+    Court court = new Court(21, 5);
+    long table = court.createTable("t");
+    court.stream(table, 500, 30);
+    KeyMap before = court.state().keyMap();
+    court.commit(new MemberCommand.SetRestarting(3, true));
+    court.world.member(3).kill();
+    court.stream(table, 2000, 30);
+    court.world.runFor(60_000);
+    court.world.member(3).start();
+    court.verifyEveryCopyJudges(table);
+    assertThat(court.state().keyMap()).isEqualTo(before);
+  }
+
+  @Test
+  void aNodeThatStopsInOrderAndStaysAwayLosesItsRanges() {
+    Court court = new Court(22, 5);
+    long table = court.createTable("t");
+    court.stream(table, 500, 30);
+    court.commit(new MemberCommand.SetRestarting(3, true));
+    court.world.member(3).kill();
+    court.world.runFor(135_000);
+    assertThat(court.state().keyMap().ranges()).noneMatch(range -> range.copies().contains(3));
+    court.verifyEveryCopyJudgesNow(table);
+  }
+
+  @Test
   void verdictsSurviveThePowerGoingOnAllNodesAtOnce() {
     Court court = new Court(5, 3);
     long table = court.createTable("t");
@@ -154,6 +181,20 @@ class JudgingTest {
     court.verifyEveryCopyJudges(table);
     byte[] after = victim.disk().mount().readAll(log);
     assertThat(Arrays.mismatch(before, after)).as("a new salt").isBetween(0, 3);
+  }
+
+  @Test
+  void aLearnerWhoseFetchesAreSlowBecomesACopyWhileRowsLand() {
+    Court court = new Court(23, 4);
+    long table = court.createTable("t");
+    court.stream(table, 500, 20);
+    court.world.addNodes(1);
+    court.world.member(5).setLinkMillis(300);
+    court.stream(table, 20_000, 2);
+    assertThat(RangePlacement.isSettled(court.state())).isTrue();
+    assertThat(copiesOn(court, 5)).isPositive();
+    court.world.member(5).setLinkMillis(0);
+    court.verifyEveryCopyJudges(table);
   }
 
   @Test

@@ -78,6 +78,9 @@ final class Placer {
   /** A member keeps its seat for this many replacement periods of being down. */
   private static final int SEAT_PERIODS = 20;
 
+  /** A node that is restarting will be back with its shards, so it is awaited this much longer. */
+  private static final long RESTART_MILLIS = 120_000;
+
   /** While members keep joining, plans wait for a pause of this long for each that there is. */
   private static final long JOIN_PAUSE_MILLIS = 10;
 
@@ -116,7 +119,8 @@ final class Placer {
           new Learner(node, range.from(), range.to()), context.now() + READY_MILLIS);
     }
     progress.large().forEach(range -> largeUntilMillis.put(range, context.now() + READY_MILLIS));
-    if (progress.struggling()) {
+    // Shards stand still while they are being opened.
+    if (progress.struggling() && !context.ledger().state().cluster().isRestarting(node)) {
       stragglers.note(node, context.now());
     }
   }
@@ -197,7 +201,10 @@ final class Placer {
   private Set<Integer> unfit(LedgerState state) {
     long now = context.now();
     absences.observe(state.cluster(), now);
-    Set<Integer> unfit = new HashSet<>(absences.longerThan(context.tuning().replaceAfterMillis()));
+    long patienceMillis = context.tuning().replaceAfterMillis();
+    Set<Integer> unfit = new HashSet<>(absences.longerThan(patienceMillis));
+    Set<Integer> overdue = absences.actuallyLongerThan(patienceMillis + RESTART_MILLIS);
+    unfit.removeIf(node -> state.cluster().isRestarting(node) && !overdue.contains(node));
     unfit.addAll(stragglers.shunned(state.cluster(), now));
     return unfit;
   }

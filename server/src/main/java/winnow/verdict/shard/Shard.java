@@ -34,6 +34,7 @@ final class Shard {
   private static final long MAX_BATCH_ROWS = 1 << 15;
   private static final long RETRY_MILLIS = 200;
   private static final long CAUGHT_UP_MILLIS = 500;
+  private static final long LEARNED_MILLIS = 2000;
 
   /** After this many overdue times, a covered round is fetched from a sibling instead. */
   private static final int PATIENCE = 3;
@@ -94,6 +95,7 @@ final class Shard {
   private boolean fetching;
   private long fetchAfterMillis = Long.MIN_VALUE;
   private long caughtUpUntilMillis = Long.MIN_VALUE;
+  private long learnedUntilMillis = Long.MIN_VALUE;
   private long emptiedAtRound;
 
   Shard(
@@ -144,6 +146,15 @@ final class Shard {
         && (next >= state.watermark() || context.now() < caughtUpUntilMillis);
   }
 
+  /**
+   * Whether a learner is as near to the watermark as it can get. It is sent no rounds, so while
+   * rows land it trails by one fetch, however long that takes.
+   */
+  boolean hasLearned(LedgerState state) {
+    return isCaughtUp(state)
+        || (indexManager.index() == current && context.now() < learnedUntilMillis);
+  }
+
   /** Whether it serves, and has caught up at some time since its index was opened. */
   boolean isFilled() {
     return role == Role.SERVING && filled && indexManager.index() == current;
@@ -168,6 +179,7 @@ final class Shard {
       next = 0;
       filled = false;
       caughtUpUntilMillis = Long.MIN_VALUE;
+      learnedUntilMillis = Long.MIN_VALUE;
     }
     if (index == null || role == Role.LINGERING) {
       return false;
@@ -302,6 +314,7 @@ final class Shard {
           if (indexManager.index() == index) {
             if (step.stretch().endSeq() >= state.watermark()) {
               caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
+              learnedUntilMillis = context.now() + context.host().patience().millis(LEARNED_MILLIS);
             }
             indexManager.work(index, open -> absorb(open, step));
           }

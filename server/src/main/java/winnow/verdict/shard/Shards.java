@@ -387,7 +387,7 @@ final class Shards {
     List<HashRange> learned = new ArrayList<>();
     for (HashRange range : learning()) {
       Shard shard = find(range, Role.SERVING);
-      if (shard != null && shard.isCaughtUp(state)) {
+      if (shard != null && shard.hasLearned(state)) {
         learned.add(range);
       }
     }
