@@ -17,12 +17,22 @@ public final class Meddling {
 
   private final String pattern;
   private final Action action;
+  private final boolean repeats;
   private final AtomicBoolean done = new AtomicBoolean();
 
   /** Acts once, when the first statement that matches has been answered. */
   public Meddling(String pattern, Action action) {
+    this(pattern, action, false);
+  }
+
+  private Meddling(String pattern, Action action, boolean repeats) {
     this.pattern = "(?s).*(" + pattern + ").*";
     this.action = action;
+    this.repeats = repeats;
+  }
+
+  static Meddling eachTime(String pattern, Action action) {
+    return new Meddling(pattern, action, true);
   }
 
   public boolean hasActed() {
@@ -45,7 +55,7 @@ public final class Meddling {
           Object result = call(real, method, arguments);
           if (method.getName().startsWith("execute")
               && ((String) arguments[0]).matches(pattern)
-              && !done.getAndSet(true)) {
+              && (!done.getAndSet(true) || repeats)) {
             action.run();
           }
           return result;

@@ -75,24 +75,41 @@ public final class Backup {
       }
       for (int cuts = 1; ; cuts++) {
         try {
-          save();
-          return;
+          if (save()) {
+            return;
+          }
         } catch (SQLException failure) {
           // What is saved so far stays, and a later cut saves the keys of what has expired.
-          if (!RowFloor.EXPIRED.code().equals(failure.getSQLState()) || cuts == MOST_CUTS) {
+          if (!hasExpired(failure)) {
             throw failure;
           }
+        }
+        if (cuts == MOST_CUTS) {
+          throw Problems.of(
+              "rows keep expiring before the backup can save them",
+              "Run it again: it goes on from here. With expire_after_backup, a table waits for it.");
         }
       }
     }
   }
 
-  private void save() throws SQLException, IOException {
+  private static boolean hasExpired(SQLException failure) {
+    return RowFloor.EXPIRED.code().equals(failure.getSQLState());
+  }
+
+  /** Returns false if keys have gone meanwhile, so that it takes a later cut. */
+  private boolean save() throws SQLException, IOException {
     CountedCut counted = cut();
     BackupCut cut = counted.cut();
     BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
     BackupManifest earlier = runs.begin(cut);
-    extend(earlier, cut.catalog(), BackupPlan.missing(crew, earlier, counted));
+    List<Span> missing = BackupPlan.missing(crew, earlier, cut);
+    Catalog later = cut().cut().catalog();
+    if (runs.dropStrandedParts(earlier, later)
+        || !BackupPlan.addsUp(earlier, missing, counted, later)) {
+      return false;
+    }
+    extend(earlier, cut.catalog(), missing);
     BackupCut saved =
         counted.having(
             table -> sum(table, Part::rows), table -> sum(table, p -> p.rows() - p.winners()));
@@ -116,6 +133,7 @@ public final class Backup {
       out.println("Passwords are not saved, since only an admin may read them.");
     }
     out.flush();
+    return true;
   }
 
   private long sum(long table, ToLongFunction<Part> value) {
@@ -155,11 +173,22 @@ public final class Backup {
     long all = rows.get() + missing.stream().mapToLong(Span::rows).sum();
     parts.clear();
     parts.addAll(earlier.parts());
+    Queue<SQLException> expired = new ConcurrentLinkedQueue<>();
     try {
       crew.run(
           missing,
           crew.jobs(),
-          (open, span) -> copy(open, span, span.to() <= catalog.floorOf(span.table().id()).seq()),
+          (open, span) -> {
+            try {
+              copy(open, span, span.to() <= catalog.floorOf(span.table().id()).seq());
+            } catch (SQLException failure) {
+              if (!hasExpired(failure)) {
+                throw failure;
+              }
+              // With the other parts saved, the next cut is counted before the floor moves again.
+              expired.add(failure);
+            }
+          },
           () -> {
             progress.show(folder.toString(), (double) rows.get() / all, rows.get());
             if (System.nanoTime() - savedNanos > BETWEEN_MANIFESTS.toNanos()) {
@@ -167,6 +196,9 @@ public final class Backup {
               savedNanos = System.nanoTime();
             }
           });
+      if (!expired.isEmpty()) {
+        throw expired.remove();
+      }
     } catch (SQLException interrupted) {
       withParts(earlier).write(folder);
       throw interrupted;

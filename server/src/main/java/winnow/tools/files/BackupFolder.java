@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Presence;
+import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.door.session.backup.BackupCut;
 import winnow.tools.files.BackupManifest.Part;
 
@@ -49,7 +53,8 @@ final class BackupFolder {
     }
     BackupCut begun = begun();
     long resumable = begun != null && history.leads(begun, cut) ? begun.watermark() : 0;
-    earlier = withoutPartsAbove(Math.max(earlier.watermark(), resumable), earlier);
+    long end = Math.max(earlier.watermark(), resumable);
+    earlier = without(earlier.parts().stream().filter(part -> part.to() > end).toList(), earlier);
     requireUndamaged(earlier.finished(cut, earlier.times()), old);
     try (var drafts =
         Files.newDirectoryStream(folder, "{contents,begun,times-*,*-*-*.part}*.tmp")) {
@@ -98,15 +103,39 @@ final class BackupFolder {
     }
   }
 
-  private BackupManifest withoutPartsAbove(long watermark, BackupManifest all) throws IOException {
-    List<Part> above = all.parts().stream().filter(part -> part.to() > watermark).toList();
-    if (above.isEmpty()) {
+  /**
+   * Drops the expired rows that an unfinished run saved beyond a gap whose keys are spent. Without
+   * those keys, a restore of their table would let losers win. Returns whether there were any.
+   */
+  boolean dropStrandedParts(BackupManifest all, Catalog now) throws IOException {
+    List<Part> stranded = new ArrayList<>();
+    for (Table table : now.tables().values()) {
+      long spent = now.objects().lifetimeOf(table.id()).spent().seq();
+      if (spent <= all.watermark()) {
+        continue;
+      }
+      long unbroken = all.watermark();
+      for (Part part : all.partsOf(table, Long.MAX_VALUE)) {
+        if (part.from() <= unbroken) {
+          unbroken = Math.max(unbroken, part.to());
+        } else if (part.from() < spent && !part.keysOnly()) {
+          stranded.add(part);
+        }
+      }
+    }
+    without(stranded, all);
+    return !stranded.isEmpty();
+  }
+
+  private BackupManifest without(List<Part> unwanted, BackupManifest all) throws IOException {
+    if (unwanted.isEmpty()) {
       return all;
     }
+    Set<Part> gone = Set.copyOf(unwanted);
     BackupManifest rest =
-        all.withParts(all.parts().stream().filter(part -> part.to() <= watermark).toList());
+        all.withParts(all.parts().stream().filter(part -> !gone.contains(part)).toList());
     rest.write(folder);
-    for (Part part : above) {
+    for (Part part : unwanted) {
       Files.deleteIfExists(folder.resolve(part.file()));
     }
     return rest;

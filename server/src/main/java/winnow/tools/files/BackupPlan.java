@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import winnow.base.row.Table;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.CountedCut;
 import winnow.tools.files.BackupManifest.Part;
@@ -33,10 +34,9 @@ final class BackupPlan {
 
   private BackupPlan() {}
 
-  /** The parts to make, lowest numbers first. With them, each table has what the ledger says. */
-  static List<Span> missing(BackupCrew crew, BackupManifest have, CountedCut ledger)
+  /** The parts to make, lowest numbers first. */
+  static List<Span> missing(BackupCrew crew, BackupManifest have, BackupCut cut)
       throws SQLException, IOException {
-    BackupCut cut = ledger.cut();
     List<Span> holes = new ArrayList<>();
     Catalog catalog = cut.catalog();
     for (Table table : cut.tables()) {
@@ -56,7 +56,6 @@ final class BackupPlan {
     List<Span> parts = new ArrayList<>();
     counted.forEach((hole, buckets) -> parts.addAll(merge(hole, buckets, rowsPerPart)));
     parts.sort(Comparator.comparingLong(Span::from));
-    requireAllRows(have, parts, ledger, catalog);
     return parts;
   }
 
@@ -66,21 +65,33 @@ final class BackupPlan {
     return List.of(new Span(table, from, middle, 0, 0), new Span(table, middle, to, 0, 0));
   }
 
-  private static void requireAllRows(
-      BackupManifest have, List<Span> planned, CountedCut ledger, Catalog catalog) {
+  /**
+   * Whether each table will have what the ledger says. Fails instead, unless it is short by keys
+   * that were spent between the cut and the catalog {@code later}.
+   */
+  static boolean addsUp(BackupManifest have, List<Span> planned, CountedCut ledger, Catalog later) {
+    Catalog catalog = ledger.cut().catalog();
     Map<Long, Long> rows = new HashMap<>();
     have.parts().forEach(part -> rows.merge(part.table(), part.rows(), Long::sum));
     planned.forEach(span -> rows.merge(span.table.id(), span.rows, Long::sum));
     for (Table table : ledger.cut().tables()) {
       long found = rows.getOrDefault(table.id(), 0L);
       long numbered = ledger.rows().getOrDefault(table.id(), 0L);
-      if (found > numbered || found < ledger.leastRows(table.id(), catalog.floorOf(table.id()))) {
+      RowFloor floor = catalog.floorOf(table.id());
+      boolean isShort = found < ledger.leastRows(table.id(), floor);
+      if (isShort
+          && later.objects().lifetimeOf(table.id()).spent().seq() > 0
+          && later.floorOf(table.id()).freed() > floor.seq()) {
+        return false;
+      }
+      if (isShort || found > numbered) {
         throw Problems.of(
             "the backup would have %,d rows of table %s, but the ledger numbered %,d"
                 .formatted(found, table.name(), numbered),
             "Run winnow verify, and start a backup in a new folder.");
       }
     }
+    return true;
   }
 
   private static List<Span> count(Connection open, Span hole) throws SQLException {
