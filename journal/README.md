@@ -116,7 +116,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Scale: what broke on the way to 600 nodes](scale.md)
 - [A tenth of the full size](sixty-machines.md)
 - [A tenth of the cluster, with the hardest keys](tenth-with-random-keys.md)
-- [The whole cluster: 40 billion rows on 600 machines](whole-cluster.md)
+- [The whole cluster: 40 billion rows](whole-cluster.md)
 - [Overload in a large cluster](overload.md)
 - [Late rounds in a large cluster](late-rounds.md)
 - [Each node judges whether it lags](slow-machines.md)
