@@ -49,6 +49,11 @@ The heaviest feed's worst lag in the first 9 s, in seconds. The runs took turns,
 |---|---|---|---|
 | 7.3, 3.4, 2.6, 1.6 | 3.7, 3.0, 1.2 | 5.6, 4.4, 2.6, 1.8 | 6.1, 4.2, 2.2 |
 
+## Elsewhere
+
+One node of 8 GB took 7.4, 6.5 and 7.5 M unpaced rows a second from 16 equal feeds, against 5.4, 5.7 and 7.2 before, in turn. Forty nodes of 1 GB took 0.95 M in one run.
+The tail saw every row within 1.8 s of its acknowledgement. R3 took 2.7 s at the median and 15 s at p99, and the other reports' medians were under 0.8 s.
+
 ## Not done
 
 A row still costs 263 bytes of writes and 5.6 to 7 µs of CPU. About 180 of those bytes are new blocks, so 5 M rows/s would need 0.9 GB/s of them.
