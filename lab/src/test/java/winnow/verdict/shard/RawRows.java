@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
@@ -33,7 +34,7 @@ final class RawRows {
   }
 
   Store storeOf(int node) {
-    return new Store() {
+    return new Undamaged() {
       @Override
       public Copy open(LedgerState state, long table, long extent) {
         Extent log = state.extents().unfrozen().get(extent);
@@ -49,15 +50,36 @@ final class RawRows {
         }
         throw new WinnowException(SqlState.UNAVAILABLE, "no copy of extent " + extent);
       }
+    };
+  }
 
+  /** One extent, for a reader that has no business with its committed verdicts. */
+  static Store withoutVerdicts(List<String> keys, SeqMap seqs) {
+    return new Undamaged() {
       @Override
-      public void reportDamage(long table, long extent) {
-        throw new AssertionError("these rows are never damaged");
+      public Copy open(LedgerState state, long table, long extent) {
+        return new Held(keys, seqs, null);
       }
     };
   }
 
-  private record Held(List<String> keys, SeqMap seqs, RoaringBitmap losers) implements Copy {
+  private abstract static class Undamaged implements Store {
+    @Override
+    public void reportDamage(long table, long extent) {
+      throw new AssertionError("these rows are never damaged");
+    }
+  }
+
+  private record Held(List<String> keys, SeqMap seqs, @Nullable RoaringBitmap verdicts)
+      implements Copy {
+    @Override
+    public RoaringBitmap losers() {
+      if (verdicts == null) {
+        throw new AssertionError("a verdict must come from the keys alone");
+      }
+      return verdicts;
+    }
+
     @Override
     public Rows rows() {
       return new Keys(keys);
