@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.exec.function.KeyShares;
 
 /**
@@ -51,10 +52,19 @@ record VerifySlice(String table, List<String> key, int from, int to) {
       statement.execute("SET winnow.as_of = " + watermark);
       statement.execute("SET winnow.cache = off");
       String name = Identifiers.quote(table);
-      // Rows may have expired since the audit's watermark.
-      long floor = VerifyPlan.Subject.listed(open, table, "floor", 0);
-      return audit(statement, "keys." + name, "public." + name, floor)
-          .plus(new Finding(0, 0, 0, 0, LatestAudit.faults(statement, this, floor)));
+      while (true) {
+        // Rows may have expired since the audit's watermark, and more may while it reads.
+        long floor = VerifyPlan.Subject.listed(open, table, "floor", 0);
+        try {
+          return audit(statement, "keys." + name, "public." + name, floor)
+              .plus(new Finding(0, 0, 0, 0, LatestAudit.faults(statement, this, floor)));
+        } catch (SQLException failure) {
+          if (!RowFloor.EXPIRED.code().equals(failure.getSQLState())
+              || VerifyPlan.Subject.listed(open, table, "floor", 0) <= floor) {
+            throw failure;
+          }
+        }
+      }
     }
   }
 

@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.copy.PGCopyInputStream;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.door.copy.Gunzip;
 
-/** Writes a query's answer at one watermark to a file. A retry reads at the same watermark. */
+/**
+ * Writes a query's answer at one watermark to a file. A retry reads at the same watermark, unless
+ * rows of that have expired.
+ */
 public final class Export {
   private static final int BUFFER_BYTES = 1 << 18;
 
@@ -40,7 +44,23 @@ public final class Export {
     }
     String bare = source.strip().replaceFirst(";\\s*$", "");
     String query = (bare.matches("([\\w.]|\"[^\"]*\")+") ? "SELECT * FROM " + bare : bare) + "\n";
-    long watermark = asOf != null ? asOf : crew.ask(Export::freshWatermark);
+    if (asOf != null) {
+      return writeAt(crew, asOf, query, file, name, notes);
+    }
+    try {
+      return writeAt(crew, crew.ask(Export::freshWatermark), query, file, name, notes);
+    } catch (SQLException failure) {
+      if (!RowFloor.EXPIRED.code().equals(failure.getSQLState())) {
+        throw failure;
+      }
+      // A retention moves in steps, so the second try has until the next one.
+      return writeAt(crew, crew.ask(Export::freshWatermark), query, file, name, notes);
+    }
+  }
+
+  private static Done writeAt(
+      BackupCrew crew, long watermark, String query, Path file, String name, Consumer<String> notes)
+      throws SQLException, IOException {
     try (DraftFile draft = DraftFile.replacing(file)) {
       AtomicLong rows = new AtomicLong();
       crew.run(
