@@ -1,6 +1,7 @@
 package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
@@ -269,6 +271,10 @@ class ExpiryTest {
             "ranked WHERE seq >= # AND r > 0")) {
       String count = "SELECT count(*) FROM " + rows;
       refused(EXPIRED, db, count.replace("#", Long.toString(cut - 1)));
+      try (PreparedStatement prepared = db.prepareStatement(count.replace("#", "?"))) {
+        prepared.setLong(1, cut - 1);
+        assertThatThrownBy(prepared::executeQuery, rows).hasMessageContaining("starts at _seq");
+      }
       assertThat(number(db, count.replace("#", "0"))).as(rows).isEqualTo(1500);
       assertThat(number(db, count.replace("#", Long.toString(cut)))).as(rows).isEqualTo(1500);
     }
