@@ -89,6 +89,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Heavy queries at the real size](heavy-queries.md)
 - [Wide joins, beside DuckDB](analytic-joins.md)
 - [Joins on the row store, and the reconciliation suite's roofline](joins-on-words.md)
+- [Queries that were slower than in 0.5.0](slower-than-0.5.md)
 - [Joins that need not make all pairs](joins-without-pairs.md)
 - [A window partition or a percentile's group of any size](large-groups.md)
 - [Windows without sorting text, and the best row of each key](windows-and-best-rows.md)
