@@ -291,6 +291,9 @@ class ExpiryTest {
             "NOT _seq BETWEEN 5000 AND 6000",
             "_seq > 1e30 OR _seq > NULL OR id > 0",
             "_seq >= amount",
+            "EXISTS (SELECT FROM t near WHERE t._seq BETWEEN near._seq - 200 AND near._seq)",
+            "EXISTS (SELECT FROM excluded.t e WHERE t._seq > e._winner_seq)",
+            "EXISTS (SELECT FROM generate_series(0, 1) g WHERE CASE WHEN g > 0 THEN _seq > 1550 / g END)",
             "EXISTS (SELECT FROM keys.t k WHERE k.id = 7 AND t._seq > k._seq)")) {
       assertThat(number(db, "SELECT count(*) FROM t WHERE " + condition))
           .as(condition)

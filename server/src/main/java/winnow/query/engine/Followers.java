@@ -9,6 +9,7 @@ import winnow.base.row.Batches;
 import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
@@ -24,6 +25,8 @@ import winnow.query.read.ExpiredRows;
  * depend on how the plan is run.
  */
 final class Followers {
+  private static final String DATA_EXCEPTION = "22";
+
   /** What a condition says about where its rows begin. */
   private sealed interface Start {
     Start OPEN = new All(List.of());
@@ -174,18 +177,25 @@ final class Followers {
     return kind.isInteger() || kind.isFloat() || kind == Kind.NUMERIC;
   }
 
-  private static boolean isSeq(Plan plan, Expr expr) {
-    if (!(uncast(expr) instanceof Expr.Ref ref)) {
-      return false;
+  private static boolean readsRowNumber(Plan plan, Expr expr) {
+    if (!(expr instanceof Expr.Ref ref)) {
+      return expr.operands().stream().anyMatch(operand -> readsRowNumber(plan, operand));
+    }
+    if (plan instanceof Plan.Scan scan) {
+      return isColumn(ref, scan, Plan.Scan.SEQ) || isColumn(ref, scan, Plan.Scan.WINNER_SEQ);
     }
     List<Plan> inputs = plan.children();
     for (int side = 0; side < inputs.size(); side++) {
       Expr below = beneath(plan, side, ref);
-      if (below != null && isSeq(inputs.get(side), below)) {
+      if (below != null && readsRowNumber(inputs.get(side), below)) {
         return true;
       }
     }
-    return plan instanceof Plan.Scan scan && scan.columns().get(ref.index()) == Plan.Scan.SEQ;
+    return false;
+  }
+
+  private static boolean isColumn(Expr expr, Plan.Scan scan, int column) {
+    return uncast(expr) instanceof Expr.Ref ref && scan.columns().get(ref.index()) == column;
   }
 
   private boolean isExpired(long firstSeq, Plan.Scan scan) {
@@ -195,7 +205,7 @@ final class Followers {
   /** Of several alternatives, an expired one counts. It is 0 where there is no bound. */
   private long firstSeq(Start start, Plan.Scan scan) {
     return switch (start) {
-      case Bound bound -> isSeq(scan, bound.value) ? firstSeq(bound) : 0;
+      case Bound bound -> isColumn(bound.value, scan, Plan.Scan.SEQ) ? firstSeq(bound) : 0;
       case All all -> all.terms.stream().mapToLong(term -> firstSeq(term, scan)).max().orElse(0);
       case Any any -> {
         List<Long> each = any.terms.stream().map(term -> firstSeq(term, scan)).sorted().toList();
@@ -211,7 +221,7 @@ final class Followers {
     boolean isPosition =
         source == null
             ? bound.position.columns().isEmpty()
-            : !isSeq(source, bound.position) && canRunAlone(source);
+            : !readsRowNumber(source, bound.position) && canRunAlone(source);
     if (!isPosition || !isNumber(bound.position) || Typing.isVolatile(bound.position)) {
       return 0;
     }
@@ -227,6 +237,12 @@ final class Followers {
     try (Batches rows = query.run(new PlanSplitter(query, true).split(least))) {
       Batch row = rows.next();
       return row == null ? 0 : ((LongColumn) row.column(0)).values()[0];
+    } catch (WinnowException failure) {
+      // The statement may guard the position, as against a zero divisor. If not, it fails itself.
+      if (failure.state().code().startsWith(DATA_EXCEPTION)) {
+        return 0;
+      }
+      throw failure;
     }
   }
 
