@@ -54,6 +54,12 @@ The heaviest feed's worst lag in the first 9 s, in seconds. The runs took turns,
 One node of 8 GB took 7.4, 6.5 and 7.5 M unpaced rows a second from 16 equal feeds, against 5.4, 5.7 and 7.2 before, in turn. Forty nodes of 1 GB took 0.95 M in one run.
 The tail saw every row within 1.8 s of its acknowledgement. R3 took 2.7 s at the median and 15 s at p99, and the other reports' medians were under 0.8 s.
 
+## What the wider limit risks
+
+Rows that were acknowledged while the indexes were cached cannot be taken back when the cache empties. The limit widens from about 200,000 keys a second
+on a node, to at most 400,000 keys, which a disk that gives 10,000 a second judges in 40 s. In the simulator, one node took a million rows a second
+and then judged 16,000. Its latest row was readable 8.0 s after its acknowledgement, against 3.2 s with the narrow limit. Asking more often cannot close this. Only the narrow limit does.
+
 ## Not done
 
 A row still costs 263 bytes of writes and 5.6 to 7 µs of CPU. About 180 of those bytes are new blocks, so 5 M rows/s would need 0.9 GB/s of them.

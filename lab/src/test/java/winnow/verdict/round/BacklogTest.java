@@ -28,10 +28,12 @@ import winnow.rows.ingest.Writer;
 import winnow.rows.store.LocalStore;
 import winnow.sim.SimHost;
 import winnow.sim.World;
+import winnow.verdict.round.credit.PromptRows;
 
 /** One node whose key shard is as slow as one that reads every key from a cold disk. */
 class BacklogTest {
   private int keysPerMilli = 16;
+  private boolean cached;
   private Ingest ingest;
   private long nextRound;
   private long busyUntilMillis;
@@ -61,6 +63,39 @@ class BacklogTest {
     KnownBug.shows(
         "from acknowledged to readable",
         () -> assertThat(millis).as("from acknowledged to readable").isLessThan(5000));
+  }
+
+  @Test
+  void aFastLoadThatTurnsToKeysThatWereNeverCachedIsReadableInTime() {
+    assertThat(worstMillisAsAFastLoadTurnsCold()).isLessThan(5000);
+  }
+
+  @Test
+  void aCacheThatEmptiesAsAFastLoadTurnsToOldKeysDelaysOnlyTheAcknowledgement() {
+    cached = true;
+    long millis = worstMillisAsAFastLoadTurnsCold();
+    KnownBug.shows(
+        "from acknowledged to readable",
+        () -> assertThat(millis).as("from acknowledged to readable").isLessThan(5000));
+  }
+
+  /** Twenty feeds send a million rows a second, of which the last half second's are cold. */
+  private long worstMillisAsAFastLoadTurnsCold() {
+    int coldKeysPerMilli = keysPerMilli;
+    keysPerMilli = 2_000;
+    World world = new World(1, new Settings(Map.of()), this::start);
+    Table table = createTable(world, world.addNodes(1).getFirst().ledger());
+    List<CompletableFuture<Long>> delays = new ArrayList<>();
+    for (int statement = 0; statement < 500; statement++) {
+      if (statement == 400) {
+        cached = false;
+        keysPerMilli = coldKeysPerMilli;
+      }
+      delays.add(millisToReadable(world, table, statement % 20, 5_000));
+      world.runFor(5);
+    }
+    world.runUntil(() -> delays.stream().allMatch(CompletableFuture::isDone), 120_000);
+    return delays.stream().mapToLong(CompletableFuture::resultNow).max().orElseThrow();
   }
 
   /** A live read waits for a state in which the rows of every change have their verdicts. */
@@ -142,6 +177,9 @@ class BacklogTest {
     LocalStore.start(host, ledger);
     ingest = Writer.start(host, ledger, reports);
     Loop loop = host.loop("verdicts");
+    host.network()
+        .serve(
+            PromptRows.AskCached.class, loop, (_, _) -> CompletableFuture.completedFuture(cached));
     ledger.subscribe(loop, state -> judgeSlowly(state, host.nowMillis(), loop, reports));
   }
 
