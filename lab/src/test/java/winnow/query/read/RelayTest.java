@@ -110,7 +110,7 @@ class RelayTest {
     return stage.open(Stream.of(0, 1, 2, 3, 4).map(step -> 1 + (home - 1 + step) % NODES).toList());
   }
 
-  private static AggregateCall countOf(List<Expr> id) {
+  static AggregateCall countOf(List<Expr> id) {
     return Typing.aggregate("count", id, false, Expr.Literal.TRUE, List.of());
   }
 

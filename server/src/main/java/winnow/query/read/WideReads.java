@@ -36,6 +36,14 @@ final class WideReads {
     }
   }
 
+  /** Asks whether the read still waits here. */
+  record Waits(WorkKind kind, long read) implements Request<Boolean> {
+    @Override
+    public Lane lane() {
+      return Lane.QUICK;
+    }
+  }
+
   /** The read has ended, or waits no longer. */
   record Leave(WorkKind kind, long read) implements Message {
     @Override
@@ -65,6 +73,7 @@ final class WideReads {
   static void serve(Host host, Loop loop) {
     WideReads reads = new WideReads(host, loop);
     host.network().serve(Enter.class, loop, reads::enter);
+    host.network().serve(Waits.class, loop, reads::waits);
     host.network()
         .listen(
             Leave.class,
@@ -75,10 +84,20 @@ final class WideReads {
   private CompletableFuture<Boolean> enter(int from, Enter enter) {
     Line line =
         lines.computeIfAbsent(enter.kind, _ -> new Line(new LinkedHashMap<>(), new HashMap<>()));
+    Asker asker = new Asker(from, enter.read);
+    if (line.running.containsKey(asker)) {
+      return CompletableFuture.completedFuture(true);
+    }
     CompletableFuture<Boolean> started =
-        line.waiting.computeIfAbsent(new Asker(from, enter.read), _ -> new CompletableFuture<>());
+        line.waiting.computeIfAbsent(asker, _ -> new CompletableFuture<>());
     admit(enter.kind, line);
     return started;
+  }
+
+  private CompletableFuture<Boolean> waits(int from, Waits ask) {
+    Line line = lines.get(ask.kind);
+    return CompletableFuture.completedFuture(
+        line != null && line.waiting.containsKey(new Asker(from, ask.read)));
   }
 
   private void leave(WorkKind kind, Asker asker) {
