@@ -57,8 +57,21 @@ as large as the effect. Its look-ups had a p50 of 33 ms and a p99 of 534 ms.
 
 Look-ups by key in a table without views ran at 43,500, 41,100 and 31,100 a second. In turn with those, a build without the views' hooks ran at 31,500, 29,900 and 33,300.
 
-**Two targets are missed.** The p99 is five to ten times the 50 ms that was aimed for, and its cause was not traced. The whole view takes 0.29 of the time to compute it, and not a tenth.
+**Two targets are missed.** The p99 is five to ten times the 50 ms that was aimed for. The whole view takes 0.29 of the time to compute it, and not a tenth.
 Its time follows the groups and the rows since the last step, so the ratio should fall as the table grows. It was not measured at 100 million rows.
+
+The tail is the wait for a step: a reader whose watermark is past the keeper's waits for one, and often for the rest of the one before.
+These times in ms were logged on the keepers, in one run each, with 3 nodes on 3 cores of a busy machine.
+
+| p50; p99 | 80,000 rows and 1,000 look-ups a second | 200,000 and 2,500, which overloads the cores |
+|---|---|---|
+| A look-up, at the client | 2; 36 | 375; 859 |
+| Its wait for steps | 0; 25 | 0; 329 |
+| Reading its groups | 0; 1 | 0; 60 |
+| A step's time and rows, p50 only | 10 for 5,000 | 175 for 60,000 |
+| The second keeper's one step | 1,075 | 7,417 |
+
+A step that is held up leaves more rows for the next. Nothing was tried against that.
 
 ## Checks
 

@@ -75,6 +75,24 @@ class MaterializedClusterTest {
   }
 
   @Test
+  void aViewWithLongKeysIsReadOnTheSmallestNode(@TempDir Path dir) throws Exception {
+    try (ProcessCluster cluster =
+            new ProcessCluster(dir, 1, ProcessCluster.freePort(1), Map.of()).up("256m", List.of());
+        Connection db = cluster.connect(0)) {
+      execute(
+          db,
+          """
+          CREATE TABLE t (id int, version int, account text, PRIMARY KEY (id, version)) WITH (version_column = version);
+          INSERT INTO t SELECT i, 0, repeat(md5(i::text), 30000) FROM generate_series(1, 200) i""");
+      execute(
+          db,
+          "CREATE MATERIALIZED VIEW p AS SELECT account, count(*) n, max(id) total FROM latest.t GROUP BY 1");
+      KeptViews.await(db, 1);
+      assertThat(rows(db, TOTALS)).containsExactly("200|200|20100");
+    }
+  }
+
+  @Test
   void psqlListsItAndBothKindsOfBackupCarryIt(@TempDir Path dir) throws Exception {
     try (ProcessCluster source = ProcessCluster.start(dir.resolve("source"), 1);
         ProcessCluster target = ProcessCluster.start(dir.resolve("target"), 1);

@@ -2,7 +2,6 @@ package winnow.query.engine;
 
 import java.time.ZoneId;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -56,8 +55,6 @@ final class KeeperWork {
     WorkKind kind = new WorkKind(Priority.of(bindings.settings()), sort.name().hashCode());
     try (Ticket ticket = shared.workspace().ticket(kind, false)) {
       ticket.waive();
-      Map<String, String> settings = new HashMap<>(bindings.settings());
-      settings.put("winnow.cache", "off");
       QueryEngine.Context context =
           new QueryEngine.Context(
               shared.ledger().state(),
@@ -65,10 +62,10 @@ final class KeeperWork {
               ZoneId.of(bindings.zone()),
               bindings.nowMicros(),
               bindings.statementMicros(),
-              settings,
+              bindings.settings(),
               UnaryOperator.identity(),
               null);
-      Query query = new Query(shared, context, bindings.arguments(), ticket);
+      Query query = new Query(shared, context.withoutCache(), bindings.arguments(), ticket);
       return query.once(() -> work.apply(query));
     } finally {
       place.release();

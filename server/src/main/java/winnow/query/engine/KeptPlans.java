@@ -131,6 +131,17 @@ final class KeptPlans {
         && !Arrays.equals(asked.ranges(), new long[] {0, GroupPositions.END});
   }
 
+  /** Whether the coordinator adds up many kept groups, which a scan would share among nodes. */
+  static boolean regroupsMany(Query query) {
+    return query.inputs().stream()
+        .anyMatch(input -> input instanceof KeptRows rows && regroupsMany(rows.asked()));
+  }
+
+  private static boolean regroupsMany(KeptRows.Asked asked) {
+    KeptLayout layout = asked.view().layout();
+    return layout.needsRegrouping() && !layout.shown().keys().isEmpty() && !isLookup(asked);
+  }
+
   private Plan replace(Plan plan) {
     KeptRows.Asked states = found.get(plan);
     Plan replaced =

@@ -1,6 +1,7 @@
 package winnow.query.engine;
 
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -106,6 +107,12 @@ public interface QueryEngine {
     boolean usesCache() {
       String setting = settings.getOrDefault("winnow.cache", "on");
       return !(setting.equalsIgnoreCase("off") || setting.equalsIgnoreCase("false"));
+    }
+
+    Context withoutCache() {
+      Map<String, String> changed = new HashMap<>(settings);
+      changed.put("winnow.cache", "off");
+      return new Context(state, watermark, zone, nowMicros, statementMicros, changed, shown, move);
     }
 
     /** The same at a later state's watermark, or this if it has to stay. */

@@ -86,12 +86,22 @@ final class StatementRun implements Batches {
     while (true) {
       Query query = new Query(shared, context, arguments, ticket);
       rows = query.yielding(() -> open(query));
+      boolean fromTable = false;
       try {
         return rows.next();
       } catch (Ticket.MustWait _) {
         rows = Batches.of(List.of());
+      } catch (WinnowException failure) {
+        fromTable =
+            failure.state().equals(SqlState.OUT_OF_MEMORY)
+                && compiled.mayStartOver()
+                && KeptPlans.regroupsMany(query);
+        if (fromTable) {
+          continue;
+        }
+        throw failure;
       } finally {
-        context = query.context();
+        context = fromTable ? query.context().withoutCache() : query.context();
       }
       ticket.awaitRestart();
       context = context.movedTo(shared.ledger().state());
