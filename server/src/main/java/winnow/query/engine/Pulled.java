@@ -66,7 +66,12 @@ final class Pulled implements Batches {
 
   /** Whether the rows so far are wide on average. Nothing must have been read yet. */
   boolean areWide() {
-    return Vectors.isWide(bytes / Math.max(1, rows));
+    return Vectors.isWide(rowBytes());
+  }
+
+  /** Their average size, likewise. */
+  long rowBytes() {
+    return bytes / Math.max(1, rows);
   }
 
   /** Gives up the start and its memory, and leaves the stream open. */

@@ -46,15 +46,23 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
       return true;
     }
     int most = summed ? MAX_SUMMED_MATCHES : MAX_BROADCAST_MATCHES;
-    for (Batch batch : aggregate(keys, List.of(Typing.aggregate("count")))) {
-      long[] counts = Vectors.longs(batch.columns().getLast());
-      if (Arrays.stream(counts, 0, batch.rows()).anyMatch(count -> count > most)) {
-        return summed
+    return !repeatsMoreThan(most, keys)
+        || (summed
             && rows.size() == 1
-            && JoinFanOut.rangesKeepItWithin(most, join, rows.getFirst(), query.execution());
+            && JoinFanOut.rangesKeepItWithin(most, join, rows.getFirst(), query.execution()));
+  }
+
+  /** The counts are not kept: they could not spill, and their groups may have filled the pool. */
+  private boolean repeatsMoreThan(int most, List<Expr> keys) {
+    try (Batches groups = stream(grouped(keys, List.of(Typing.aggregate("count"))))) {
+      for (Batch batch; (batch = groups.next()) != null; ) {
+        long[] counts = Vectors.longs(batch.columns().getLast());
+        if (Arrays.stream(counts, 0, batch.rows()).anyMatch(count -> count > most)) {
+          return true;
+        }
       }
     }
-    return true;
+    return false;
   }
 
   /** Whether it is sure that no two rows have the same values of these expressions. */
@@ -98,7 +106,11 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
   }
 
   List<Batch> aggregate(List<Expr> by, List<AggregateCall> calls) {
-    return run(new Plan.Aggregate(input(), by, calls, Plan.Phase.COMPLETE));
+    return run(grouped(by, calls));
+  }
+
+  private Plan grouped(List<Expr> by, List<AggregateCall> calls) {
+    return new Plan.Aggregate(input(), by, calls, Plan.Phase.COMPLETE);
   }
 
   private Plan input() {
@@ -106,6 +118,10 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
   }
 
   private List<Batch> run(Plan overRows) {
-    return Pulled.all(query.execution().run(overRows, _ -> Batches.of(rows)));
+    return Pulled.all(stream(overRows));
+  }
+
+  private Batches stream(Plan overRows) {
+    return query.execution().run(overRows, _ -> Batches.of(rows));
   }
 }

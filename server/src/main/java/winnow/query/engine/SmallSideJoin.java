@@ -27,6 +27,11 @@ final class SmallSideJoin {
   /** A node may hold a side as the coordinator's, in a request, as a table and in groups. */
   private static final int POOL_PER_SIDE = 8;
 
+  /** Here a row is held as read, in a request and in a table, which also has this much for it. */
+  private static final int TABLE_BYTES_PER_ROW = 40;
+
+  private static final double COPIES_PER_ROW = 3.5;
+
   /** A side that keeps more of its table than this would hardly narrow the other. */
   private static final double SELECTIVE = 0.25;
 
@@ -190,6 +195,10 @@ final class SmallSideJoin {
     if (most == 0 || expected.rows() > 2.0 * (double) most) {
       return rows;
     }
+    // A holder without room for the table would spill the whole side again for each of its steps.
+    long rowBytes =
+        BYTES_PER_ROW + TABLE_BYTES_PER_ROW + (long) (COPIES_PER_ROW * (double) rows.rowBytes());
+    long fitting = query.shared().workspace().roomForTables() / rowBytes;
     // It stays reserved while the query runs, so that few such tables are on the nodes at once.
     Reservation memory = query.execution().scratch().reserve();
     while (most > rows.rows() && !memory.tryResizeIfPlenty(most * BYTES_PER_ROW)) {
@@ -197,7 +206,7 @@ final class SmallSideJoin {
     }
     if (most > rows.rows()) {
       long room = Math.min(MOST_BYTES, query.shared().workspace().memoryBytes() / POOL_PER_SIDE);
-      rows.pull(most, Math.min(room, most * BYTES_PER_ROW));
+      rows.pull(Math.min(most, fitting), Math.min(room, most * BYTES_PER_ROW));
       memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
     }
     return rows;

@@ -88,6 +88,11 @@ public final class Workspace {
     return resources.roomForScans();
   }
 
+  /** See {@link QueryResources#roomForTables}. */
+  public long roomForTables() {
+    return resources.roomForTables();
+  }
+
   /** See {@link QueryResources#ticket}. */
   public Ticket ticket(WorkKind kind, boolean mayStartOver) {
     return resources.ticket(kind, mayStartOver);

@@ -155,6 +155,11 @@ public final class QueryResources {
     return (part(13, 16) - pool.usedBytes()) / WIDEST_SCAN_BYTES;
   }
 
+  /** How many more bytes operators could hold now, and leave a little before any must spill. */
+  public long roomForTables() {
+    return part(11, 16) - pool.usedBytes();
+  }
+
   /** The most that the pool's use may come to through the favoured query. */
   long favouredCeiling() {
     return pool.capacityBytes() - part(1, 16);
