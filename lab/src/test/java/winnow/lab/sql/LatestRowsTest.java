@@ -15,7 +15,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
 class LatestRowsTest {
@@ -89,6 +91,39 @@ class LatestRowsTest {
     assertThat(rows(db, "SELECT id, v FROM latest.t")).containsExactly("a|2");
     assertThat(rows(db, "SELECT id FROM latest.t WHERE id IN ('a', 'b', 'c')"))
         .containsExactly("a");
+  }
+
+  @Test
+  @Timeout(120)
+  void aRunningReadIsRefusedOnceTheVersionsOfItsRowsAreSpent(@TempDir Path folder)
+      throws Exception {
+    try (EmbeddedNode own =
+            EmbeddedNode.start(folder, "expiry.graceMillis=0", "index.checkpointMillis=100");
+        Connection admin = own.connect(0);
+        Connection reader = own.connect(0)) {
+      execute(
+          admin,
+          "CREATE TABLE t (day int, id int, v int, PRIMARY KEY (day, id, v)) WITH (version_column = v)");
+      execute(admin, "INSERT INTO t SELECT 1, g / 2, g % 2 FROM generate_series(0, 59999) g");
+      execute(admin, "ALTER TABLE t CLOSE day BEFORE 2");
+      long dayEnd = number(admin, "SELECT watermark()");
+      // This row keeps the segment whole, so only the key shards lose anything.
+      execute(reader, "INSERT INTO t VALUES (2, 0, 0)");
+      String wide = "SELECT repeat(md5(id::text), 30) FROM ";
+      execute(reader, "BEGIN; DECLARE every CURSOR FOR " + wide + "t; FETCH 1 FROM every");
+      execute(reader, "DECLARE newest CURSOR FOR " + wide + "latest.t; FETCH 1 FROM newest");
+
+      execute(admin, "ALTER TABLE t EXPIRE BEFORE " + dayEnd);
+      while (number(
+              admin, "SELECT sum(value)::bigint FROM sys.meters WHERE name = 'winnow.judge.keys'")
+          != 1) {
+        Pause.millis(100);
+      }
+
+      assertThat(rows(reader, "FETCH ALL FROM every").size()).isEqualTo(60_000);
+      refused("72000", reader, "FETCH ALL FROM newest");
+      assertThat(rows(admin, "TABLE latest.t")).containsExactly("2|0|0");
+    }
   }
 
   @Test

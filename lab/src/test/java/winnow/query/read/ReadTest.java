@@ -7,6 +7,7 @@ import static winnow.query.plan.Plan.Mode.WINNERS;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,10 +46,17 @@ class ReadTest {
     Stage stage = filled(1);
     SplittableRandom random = new SplittableRandom(1);
     long covered = stage.state().watermark();
-    for (long watermark : new long[] {0, 1, random.nextLong(covered), covered / 2, covered}) {
-      for (Plan.Mode mode : Plan.Mode.values()) {
+    long[] watermarks = {0, 1, random.nextLong(covered), covered / 2, covered, covered * 9 / 10};
+    requireExact(stage, EnumSet.complementOf(EnumSet.of(Plan.Mode.LATEST)), watermarks);
+    stage.supersede();
+    requireExact(stage, EnumSet.allOf(Plan.Mode.class), watermarks);
+  }
+
+  private static void requireExact(Stage stage, EnumSet<Plan.Mode> modes, long[] watermarks) {
+    for (long watermark : watermarks) {
+      for (Plan.Mode mode : modes) {
         assertThat(stage.world.await(stage.read(stage.nodes.getFirst(), mode, watermark)))
-            .isEqualTo(stage.expected(mode == Plan.Mode.KEYS ? Plan.Mode.RAW : mode, watermark));
+            .isEqualTo(stage.expected(mode, watermark));
       }
     }
   }

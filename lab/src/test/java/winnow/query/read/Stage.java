@@ -1,5 +1,6 @@
 package winnow.query.read;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -60,6 +61,7 @@ final class Stage {
   final AtomicLong rowsRead = new AtomicLong();
 
   private final Random random;
+  private final StagedKeyShards keyShards = new StagedKeyShards();
   private final Map<Integer, Reads> reads = new HashMap<>();
   private final Map<Long, Extent> frozen = new HashMap<>();
   private final Map<Holding, Integer> damagedFrom = new HashMap<>();
@@ -90,7 +92,7 @@ final class Stage {
                         host,
                         ledger,
                         storeOf(self),
-                        new NoKeyShards(),
+                        keyShards,
                         new Workspace(host),
                         new ReaderCores(host, ledger)));
               }
@@ -149,6 +151,20 @@ final class Stage {
     }
   }
 
+  /** Has about one covered winner in ten superseded, by itself or by a later row. */
+  void supersede() {
+    long end = state().watermark();
+    for (Extent extent : Iterables.concat(frozen.values(), state().extents().unfrozen().values())) {
+      for (int offset = 0; offset < extent.seqs().rowsBelow(end); offset++) {
+        long seq = extent.seqs().seqAt(offset);
+        if (!losingSeqs.contains((int) seq) && random.nextInt(10) == 0) {
+          keyShards.log.add(
+              new StagedKeyShards.Superseded(random.nextLong(seq, end), seq, extent.id(), offset));
+        }
+      }
+    }
+  }
+
   void freeze(long id) {
     Extent extent = state().extents().unfrozen().get(id);
     frozen.put(id, extent);
@@ -176,10 +192,19 @@ final class Stage {
   }
 
   long[] expected(Plan.Mode mode, long watermark) {
+    RoaringBitmap superseded = new RoaringBitmap();
+    keyShards.log.stream()
+        .filter(row -> row.cause() < watermark)
+        .forEach(row -> superseded.add((int) row.seq()));
     return IntStream.range(0, (int) watermark)
         .filter(
             seq ->
-                mode == Plan.Mode.RAW || losingSeqs.contains(seq) == (mode == Plan.Mode.EXCLUDED))
+                switch (mode) {
+                  case RAW, KEYS -> true;
+                  case EXCLUDED -> losingSeqs.contains(seq);
+                  case WINNERS, UNCANCELLED -> !losingSeqs.contains(seq);
+                  case LATEST -> !losingSeqs.contains(seq) && !superseded.contains(seq);
+                })
         .mapToLong(idsBySeq::get)
         .sorted()
         .toArray();
