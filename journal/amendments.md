@@ -59,3 +59,12 @@ more than a scan. A set with over one row in 64 is kept as plain bits, so that a
 ## Tables without versions
 
 They pay a test of a key's first byte. Loading 6 million `venue` rows into one node, by turns, took 2.93, 2.54 and 3.00 CPU-s per million before, and 2.45, 2.46 and 2.50 after.
+
+## Memory when most rows are amended
+
+Nodes of `256m` ran out of heap, and stopped, once most arrivals were amendments. A heap dump showed two causes, neither of which had a budget.
+
+| Cause | Remedy |
+|---|---|
+| Judging makes several objects for each amendment, and three shards held 38,000 of those at once. | A batch with versions has a row for each 2 KB of its shard's memory, from 1,024 to 16,384. A copy that catches up divides its pieces likewise. |
+| Views and the cache listed up to 524,288 superseded rows, in three forms. | They gather one bitmap for each extent. A view's step follows the queries' memory, and the cache reserves what it holds. |

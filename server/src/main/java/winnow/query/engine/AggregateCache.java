@@ -17,6 +17,7 @@ import winnow.query.engine.Versions.Question;
 import winnow.query.engine.Versions.Version;
 import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
+import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Ticket;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
@@ -31,6 +32,9 @@ import winnow.query.read.ReadPlan;
 final class AggregateCache {
   /** Each later row may have superseded one, and their places are held at once. */
   private static final long MOST_SUPERSEDED_ROWS = 1 << 18;
+
+  /** A place is held in the plan, in what is left to read, and in a request. */
+  private static final int PLACE_BYTES = 24;
 
   /** The first rows of a plan, and the candidates from which later ones can be found. */
   record Found(List<Batch> rows, @Nullable Version candidates) {}
@@ -203,10 +207,15 @@ final class AggregateCache {
                 .reads()
                 .superseded(
                     query.state(), scan.table().id(), known.watermark(), query.watermark()));
-    return !superseded.parts().isEmpty()
-            && RemoteRows.anyPasses(query, scan.afterLookUp(), superseded)
-        ? null
-        : known;
+    if (superseded.parts().isEmpty()) {
+      return known;
+    }
+    try (Reservation places = query.execution().scratch().reserve()) {
+      return places.tryRequire(superseded.rows() * PLACE_BYTES)
+              && !RemoteRows.anyPasses(query, scan.afterLookUp(), superseded)
+          ? known
+          : null;
+    }
   }
 
   /** Gives the version, or null if it is too large to keep. */

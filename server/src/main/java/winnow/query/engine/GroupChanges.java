@@ -18,7 +18,10 @@ import winnow.query.read.ReadPlan;
 /** Computes from a table what the stored groups of an aggregate gained between two watermarks. */
 final class GroupChanges {
   /** Each sequence number may supersede a row, whose place is held until it is read. */
-  private static final long NUMBERS_AT_ONCE = 1 << 19;
+  private static final long MOST_AT_ONCE = 1 << 19;
+
+  private static final long LEAST_AT_ONCE = 1 << 14;
+  private static final int POOL_BYTES_PER_NUMBER = 512;
 
   /**
    * So many new rows may be shuffled, where the keeper would else sort all holders' partial groups.
@@ -68,6 +71,11 @@ final class GroupChanges {
 
   /** What a fragment had made at a watermark of the rows that have since left {@code latest}. */
   private static Batches superseded(long from, Query query, Fragment states) {
+    long step =
+        Math.clamp(
+            query.shared().workspace().memoryBytes() / POOL_BYTES_PER_NUMBER,
+            LEAST_AT_ONCE,
+            MOST_AT_ONCE);
     Fragment former = states.inMode(Plan.Mode.UNCANCELLED);
     LongFunction<CompletableFuture<ReadPlan>> find =
         start ->
@@ -79,15 +87,13 @@ final class GroupChanges {
                     states.scan().table().id(),
                     from,
                     start,
-                    Math.min(query.watermark(), start + NUMBERS_AT_ONCE));
+                    Math.min(query.watermark(), start + step));
     // The key shards answer this while the holders read the new rows.
     CompletableFuture<ReadPlan> first = find.apply(from);
     return Streams.concat(
-        Math.toIntExact(Math.ceilDiv(query.watermark() - from, NUMBERS_AT_ONCE)),
+        Math.toIntExact(Math.ceilDiv(query.watermark() - from, step)),
         part ->
             query.remote(
-                former,
-                WinnowException.await(
-                    part == 0 ? first : find.apply(from + part * NUMBERS_AT_ONCE))));
+                former, WinnowException.await(part == 0 ? first : find.apply(from + part * step))));
   }
 }

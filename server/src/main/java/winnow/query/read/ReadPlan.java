@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
@@ -102,15 +103,25 @@ public record ReadPlan(
   /** The rows that the key shards named, after {@link ExpiredRows#hide}. */
   public static CompletableFuture<ReadPlan> of(
       Volumes volumes, LedgerState state, long watermark, long table, KeyLookup.Winners winners) {
-    requireReadable(state, watermark, table);
-    TreeMap<Long, List<Integer>> offsets = new TreeMap<>();
+    Map<Long, RoaringBitmap> offsets = new TreeMap<>();
     for (int i = 0; i < winners.seqs().length; i++) {
       if (winners.seqs()[i] != KeyLookup.ABSENT) {
         offsets
-            .computeIfAbsent(winners.extents()[i], _ -> new ArrayList<>())
+            .computeIfAbsent(winners.extents()[i], _ -> new RoaringBitmap())
             .add(winners.offsets()[i]);
       }
     }
+    return at(volumes, state, watermark, table, offsets);
+  }
+
+  /** The rows at some offsets, by extent. */
+  static CompletableFuture<ReadPlan> at(
+      Volumes volumes,
+      LedgerState state,
+      long watermark,
+      long table,
+      Map<Long, RoaringBitmap> offsets) {
+    requireReadable(state, watermark, table);
     return volumes
         .holders(state, table, offsets.keySet())
         .thenApply(
@@ -125,7 +136,7 @@ public record ReadPlan(
   }
 
   private static List<Part> partsAt(
-      Map<Long, List<Integer>> offsets, Map<Long, List<Integer>> holdersByExtent) {
+      Map<Long, RoaringBitmap> offsets, Map<Long, List<Integer>> holdersByExtent) {
     List<Part> parts = new ArrayList<>();
     offsets.forEach(
         (extent, listed) -> {
@@ -135,9 +146,8 @@ public record ReadPlan(
                 SqlState.DATA_CORRUPTED,
                 "the key index names extent " + extent + ", which is unknown");
           }
-          int[] sorted = listed.stream().mapToInt(Integer::intValue).sorted().toArray();
-
-          parts.add(new Part(ReadPiece.at(extent, sorted), Homes.byHash(extent, holders)));
+          parts.add(
+              new Part(ReadPiece.at(extent, listed.toArray()), Homes.byHash(extent, holders)));
         });
     return parts;
   }

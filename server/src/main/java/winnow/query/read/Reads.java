@@ -3,12 +3,13 @@ package winnow.query.read;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -121,27 +122,21 @@ public final class Reads {
   public CompletableFuture<ReadPlan> superseded(
       LedgerState state, long table, long below, long from, long until) {
     long floor = state.catalog().floorOf(table).at(until);
-    LongStream.Builder seqs = LongStream.builder();
-    LongStream.Builder extents = LongStream.builder();
-    IntStream.Builder offsets = IntStream.builder();
+    Map<Long, RoaringBitmap> offsets = new TreeMap<>();
     Consumer<Supersessions> take =
         part -> {
           for (int i = 0; i < part.size(); i++) {
             if (floor <= part.seqs()[i] && part.seqs()[i] < below) {
-              seqs.add(part.seqs()[i]);
-              extents.add(part.extents()[i]);
-              offsets.add(part.offsets()[i]);
+              offsets
+                  .computeIfAbsent(part.extents()[i], _ -> new RoaringBitmap())
+                  .add(part.offsets()[i]);
             }
           }
         };
     return keys.supersessions(
             new Supersessions.Selector(table, new long[0], from, until), shared.loop, take)
         .thenRun(() -> ExpiredRows.requireVersionsKept(shared.ledger.state(), table, floor, until))
-        .thenApply(
-            _ ->
-                new KeyLookup.Winners(
-                    seqs.build().toArray(), extents.build().toArray(), offsets.build().toArray()))
-        .thenCompose(rows -> ReadPlan.of(volumes(), state, until, table, rows));
+        .thenCompose(_ -> ReadPlan.at(volumes(), state, until, table, offsets));
   }
 
   /** Those that a read at the first of two watermarks showed. */

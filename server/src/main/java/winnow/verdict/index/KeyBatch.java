@@ -3,6 +3,8 @@ package winnow.verdict.index;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import winnow.base.row.BytesColumn;
 
 /**
@@ -99,9 +101,14 @@ final class KeyBatch {
     }
   }
 
+  boolean hasVersions() {
+    return IntStream.range(0, pieces.size()).anyMatch(this::isVersioned);
+  }
+
   boolean isVersioned(int piece) {
     int row = firstRows[piece];
-    return VersionedKeys.is(keys.data(), keys.offsets()[row], keys.offsets()[row + 1]);
+    return row < firstRows[piece + 1]
+        && VersionedKeys.is(keys.data(), keys.offsets()[row], keys.offsets()[row + 1]);
   }
 
   long version(int row) {
@@ -110,11 +117,12 @@ final class KeyBatch {
 
   /** Unpacks pieces a batch at a time, so that little of a large round is unpacked at once. */
   static void forEach(
-      List<? extends HeldKeys> held, KeyHash hash, int maxRows, Consumer<KeyBatch> work) {
+      List<? extends HeldKeys> held, KeyHash hash, IntSupplier maxRows, Consumer<KeyBatch> work) {
     for (int first = 0, end = 0; first < held.size(); first = end) {
       int rows = 0;
       int keyBytes = 0;
-      for (; end < held.size() && rows < maxRows && keyBytes < MAX_KEY_BYTES; end++) {
+      int most = maxRows.getAsInt();
+      for (; end < held.size() && rows < most && keyBytes < MAX_KEY_BYTES; end++) {
         rows += held.get(end).rows();
         keyBytes += held.get(end).keyBytes();
       }

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.WinnowException;
@@ -36,6 +36,9 @@ public final class KeyIndex implements AutoCloseable {
 
   /** An amendment takes several times the memory of another row while it is judged. */
   private static final int AMENDED_BATCH_ROWS = 1 << 14;
+
+  private static final int LEAST_AMENDED_BATCH_ROWS = 1 << 10;
+  private static final int BUDGET_PER_AMENDMENT = 2048;
 
   /**
    * A batch that would fill more becomes one run, through a memtable of its own. That is smaller
@@ -68,6 +71,7 @@ public final class KeyIndex implements AutoCloseable {
   private volatile long logBytes;
   private volatile boolean untidy = true;
   private volatile boolean merging;
+  private volatile boolean metVersions;
 
   private KeyIndex(
       IndexFiles files,
@@ -195,11 +199,7 @@ public final class KeyIndex implements AutoCloseable {
    */
   public Set<Long> judge(List<? extends HeldKeys> pieces, LongConsumer losers) {
     Set<Long> inconsistent = new TreeSet<>();
-    KeyBatch.forEach(
-        pieces,
-        hash,
-        batchRows(),
-        batch -> judging.inTurn(() -> guard.unlocked(() -> judge(batch, losers, inconsistent))));
+    inBatches(pieces, batch -> judge(batch, losers, inconsistent));
     return inconsistent;
   }
 
@@ -213,11 +213,11 @@ public final class KeyIndex implements AutoCloseable {
    * with their keys, so nothing is searched, except for the rows that versions supersede.
    */
   public void adopt(Stretch winners) {
-    KeyBatch.forEach(
-        winners.pieces(),
-        hash,
-        batchRows(),
-        batch -> judging.inTurn(() -> guard.unlocked(() -> adopt(batch))));
+    inBatches(
+        winners.pieces().stream()
+            .flatMap(piece -> piece.dividedIfVersioned(LEAST_AMENDED_BATCH_ROWS))
+            .toList(),
+        this::adopt);
     advance(winners.endSeq());
   }
 
@@ -470,15 +470,34 @@ public final class KeyIndex implements AutoCloseable {
     }
   }
 
+  /** The first batch that turns out to have versions is divided, and later ones are made small. */
+  private void inBatches(List<? extends HeldKeys> pieces, Consumer<KeyBatch> work) {
+    KeyBatch.forEach(
+        pieces,
+        hash,
+        this::batchRows,
+        batch -> {
+          if (!metVersions && batch.hasVersions()) {
+            metVersions = true;
+            inBatches(batch.pieces, work);
+          } else {
+            judging.inTurn(() -> guard.unlocked(() -> work.accept(batch)));
+          }
+        });
+  }
+
   private int batchRows() {
-    return supersessions.mayHaveCausesFrom(0) ? AMENDED_BATCH_ROWS : BATCH_ROWS;
+    return metVersions
+        ? Math.clamp(
+            budget.bytes() / BUDGET_PER_AMENDMENT, LEAST_AMENDED_BATCH_ROWS, AMENDED_BATCH_ROWS)
+        : BATCH_ROWS;
   }
 
   private void adopt(KeyBatch batch) {
     if (batch.seq(0, 0) < judged) {
       throw new IllegalStateException("a key index was given winners that it has");
     }
-    if (IntStream.range(0, batch.pieces.size()).anyMatch(batch::isVersioned)) {
+    if (batch.hasVersions()) {
       judge(batch, _ -> {}, new TreeSet<>());
     } else {
       screen(batch);

@@ -1,8 +1,10 @@
 package winnow.verdict.index;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import winnow.base.row.BytesColumn;
 
 /**
@@ -55,6 +57,22 @@ public record KeyPiece(long table, long extent, long seqBase, int[] offsets, Byt
   @Override
   public long sizeBytes() {
     return 160 + 4L * rows() + keys.sizeBytes();
+  }
+
+  /** The parts share its bytes. */
+  Stream<KeyPiece> dividedIfVersioned(int mostRows) {
+    if (rows() <= mostRows
+        || !VersionedKeys.is(keys.data(), keys.offsets()[0], keys.offsets()[1])) {
+      return Stream.of(this);
+    }
+    return IntStream.iterate(0, from -> from < rows(), from -> from + mostRows)
+        .mapToObj(from -> part(from, Math.min(rows(), from + mostRows)));
+  }
+
+  private KeyPiece part(int from, int to) {
+    int[] starts = Arrays.copyOfRange(keys.offsets(), from, to + 1);
+    BytesColumn some = new BytesColumn(keys.data(), starts, null, to - from);
+    return new KeyPiece(table, extent, seqBase, Arrays.copyOfRange(offsets, from, to), some);
   }
 
   Wire toWire() {

@@ -1,0 +1,59 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.ProcessCluster;
+
+@Timeout(300)
+class AllAmendedTest {
+  private static final long TRADES = 260_000;
+  private static final int READERS = 8;
+
+  @Test
+  void theSmallestNodeFollowsAmendmentsOfEveryTrade(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node =
+            new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of())
+                .up("256m", List.of());
+        ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
+        Connection db = node.connect(0)) {
+      execute(db, "CREATE TABLE t (id int, v int, PRIMARY KEY (id, v)) WITH (version_column = v)");
+      execute(
+          db,
+          "CREATE MATERIALIZED VIEW sums AS SELECT id % 100 AS part, sum(v) AS v FROM latest.t GROUP BY 1");
+      for (int version = 1; version <= 5; version++) {
+        execute(
+            db,
+            "INSERT INTO t SELECT g, %d FROM generate_series(1, %d) g".formatted(version, TRADES));
+        List<Future<Long>> answers = new ArrayList<>();
+        answers.add(readers.submit(() -> ask(node, "SELECT sum(v) FROM sums")));
+        for (int reader = 0; reader < READERS; reader++) {
+          String cached = "SELECT sum(v) FROM latest.t WHERE id <> " + -reader;
+          answers.add(readers.submit(() -> ask(node, cached)));
+        }
+        for (Future<Long> answer : answers) {
+          assertThat(answer.get()).isEqualTo(TRADES * version);
+        }
+      }
+    }
+  }
+
+  private static long ask(ProcessCluster node, String sql) throws SQLException {
+    try (Connection db = node.connect(0)) {
+      return number(db, sql);
+    }
+  }
+}
