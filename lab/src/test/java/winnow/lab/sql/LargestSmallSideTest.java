@@ -29,9 +29,10 @@ class LargestSmallSideTest {
       for (int side : new int[] {150_000, 200_000, 215_000, 230_000}) {
         long before = number(db, SPILLED);
         String join =
-            "SELECT count(*) FROM t e WHERE NOT EXISTS (SELECT FROM t a WHERE a.v <= %d AND a.id = e.id AND a.v >= e.v)";
+            "SELECT count(*) FROM t e WHERE NOT EXISTS (SELECT FROM t a WHERE a.v <= %d AND a.id = e.id AND a.v >= e.v)"
+                .formatted(side);
 
-        assertThat(number(db, join.formatted(side))).isEqualTo(ROWS - side);
+        assertThat(number(db, join)).isEqualTo(ROWS - side);
         assertThat(number(db, SPILLED) - before).isLessThan((long) (ROWS + side) * ROW_BYTES);
       }
     }
