@@ -1,5 +1,6 @@
 package winnow.tools.files;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
@@ -9,11 +10,72 @@ import static winnow.tools.files.Commands.run;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
+import winnow.node.EmbeddedNode;
 
 class BackupPastTest {
+  @Test
+  @Timeout(120)
+  void asOfABackupsOwnWatermarkIsTheSameAfterItsRestore(@TempDir Path dir) throws Exception {
+    Path backup = dir.resolve("backup");
+    try (EmbeddedNode old = EmbeddedNode.start(dir.resolve("old"));
+        EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh"))) {
+      long saved = backUpWithinARound(old, backup);
+      assertThat(run(fresh.endpoints(), "restore", backup)).endsWith("exit 0");
+      long before = rowsAt(old, saved);
+      long after = rowsAt(fresh, saved);
+      KnownBug.shows(
+          "restored rows", () -> assertThat(after).as("restored rows").isEqualTo(before));
+    }
+  }
+
+  /** Backs up beside feeds until a run's watermark is one that {@code as_of} lowers. */
+  private static long backUpWithinARound(EmbeddedNode node, Path backup) throws Exception {
+    AtomicBoolean over = new AtomicBoolean();
+    try (Connection db = node.connect(0);
+        ExecutorService feeds = Executors.newCachedThreadPool()) {
+      execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
+      for (int feed = 0; feed < 4; feed++) {
+        var _ =
+            feeds.submit(
+                () -> {
+                  try (Connection own = node.connect(0)) {
+                    while (!over.get()) {
+                      execute(own, "INSERT INTO t VALUES (1), (2)");
+                    }
+                  }
+                  return true;
+                });
+      }
+      try {
+        for (int runs = 1; ; runs++) {
+          assertThat(run(node.endpoints(), "backup", backup)).endsWith("exit 0");
+          long saved = requireNonNull(BackupManifest.read(backup)).watermark();
+          if (rowsAt(node, saved) < saved || runs == 100) {
+            return saved;
+          }
+        }
+      } finally {
+        over.set(true);
+      }
+    }
+  }
+
+  private static long rowsAt(EmbeddedNode node, long watermark) throws SQLException {
+    try (Connection db = node.connect(0)) {
+      execute(db, "SET winnow.as_of = " + watermark);
+      return number(db, "SELECT count(*) FROM raw.t");
+    }
+  }
+
   @Test
   void namesKeepTheirPastThroughARestartAndTwoRestores(@TempDir Path dir) throws Exception {
     long watermark;
