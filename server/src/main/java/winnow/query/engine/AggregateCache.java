@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -15,7 +14,6 @@ import winnow.base.row.Batches;
 import winnow.base.row.WinnowException;
 import winnow.query.engine.Versions.Question;
 import winnow.query.engine.Versions.Version;
-import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Ticket;
@@ -90,31 +88,20 @@ final class AggregateCache {
     List<Batch> states = known == null ? List.of() : known.rows();
     Batches since =
         readFrom.apply(known == null ? 0 : Math.min(known.watermark(), query.watermark()));
-    Pulled added = new Pulled(since, Long.MAX_VALUE, Versions.MAX_BYTES);
-    boolean unchanged = added.rows() == 0;
-    while (!added.isWhole()) {
-      // The pages of many relays repeat the same groups, and may be small once they are merged.
-      boolean merges = query.shared().network().patience().isLargeCluster() && added.rows() > 0;
-      List<Batch> start = merges ? merge(query, fragment, states, added.takeStart()) : states;
-      if (!merges || start.stream().mapToLong(Batch::sizeBytes).sum() > Versions.MAX_BYTES / 4) {
-        query.shared().large().note(query, (Plan.Aggregate) fragment.plan());
-        Batches rest = added;
-        return Streams.concat(2, part -> part == 0 ? Batches.of(start) : rest);
-      }
-      states = start;
-      added = new Pulled(since, Long.MAX_VALUE, Versions.MAX_BYTES);
+    MergedPages pages = new MergedPages(query.execution(), fragment, states, since);
+    if (query.shared().network().patience().isLargeCluster()) {
+      pages.pullWhileSmall();
+    }
+    if (!pages.isWhole()) {
+      query.shared().large().note(query, (Plan.Aggregate) fragment.plan());
+      return pages.stream();
     }
     Version version =
-        known != null && unchanged
+        known != null && pages.isUnchanged()
             ? known.standingAt(query.watermark())
-            : Version.at(query.watermark(), merge(query, fragment, states, added.batches()), null);
+            : Version.at(query.watermark(), pages.merge(), null);
     made.accept(version);
     return Batches.of(version.rows());
-  }
-
-  private static List<Batch> merge(
-      Query query, Fragment fragment, List<Batch> some, List<Batch> more) {
-    return fragment.merge(query.execution(), Stream.concat(some.stream(), more.stream()).toList());
   }
 
   /**

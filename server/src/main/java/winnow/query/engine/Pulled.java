@@ -76,8 +76,10 @@ final class Pulled implements Batches {
 
   /** Gives up the start and its memory, and leaves the stream open. */
   List<Batch> takeStart() {
+    List<Batch> taken = batches();
+    start.clear();
     memory.close();
-    return batches();
+    return taken;
   }
 
   List<Batch> batches() {

@@ -86,6 +86,11 @@ public record Fragment(
    * reserved until the execution ends. If it finds no room, the merge is left to the coordinator.
    */
   public List<Batch> merge(Execution execution, List<Batch> made) {
+    return merge(execution, made, execution.scratch().reserve());
+  }
+
+  /** The same, but the result stays reserved only until this empty reservation is closed. */
+  public List<Batch> merge(Execution execution, List<Batch> made, Reservation memory) {
     if (sketch != null && sketch.wanted() == null) {
       return made.size() < 2 ? made : List.of(Sketch.toBatch(sketch.sum(Batches.of(made))));
     }
@@ -102,7 +107,6 @@ public record Fragment(
       return made;
     }
     List<Batch> merged = new ArrayList<>();
-    Reservation memory = execution.scratch().reserve();
     long bytes = 0;
     try (Batches rows = execution.run(merge, _ -> Batches.of(made))) {
       for (Batch batch; (batch = rows.next()) != null; ) {
