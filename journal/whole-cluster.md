@@ -69,6 +69,9 @@ are those of the benchmark's poll, whose query was slow. To a job that follows `
 machines set the pace, and more reads at once only lengthen their queues. The clock tells of those, and processor time does not. B is in commit 18034045.
 Once its caches were full, it ran 80 s with every report of the last quarter in time. The burst and the replay ran on it too.
 
+**A, B and C could give a wrong answer.** Where merged pages passed 1.5 MB, some counted twice. A later reading found that, and `MergedPagesTest` now covers it.
+R2's merged groups are smaller, and no checked answer was wrong.
+
 ### Still open
 
 - R5 asks all 40,000 segments, nine times a second. That is about all that the cluster can do, so any fault starts a queue. Totals for each volume, or one scan for many accounts, would cut it.

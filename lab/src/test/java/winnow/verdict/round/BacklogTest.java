@@ -73,10 +73,7 @@ class BacklogTest {
   @Test
   void aCacheThatEmptiesAsAFastLoadTurnsToOldKeysDelaysOnlyTheAcknowledgement() {
     cached = true;
-    long millis = worstMillisAsAFastLoadTurnsCold();
-    KnownBug.shows(
-        "from acknowledged to readable",
-        () -> assertThat(millis).as("from acknowledged to readable").isLessThan(5000));
+    assertThat(worstMillisAsAFastLoadTurnsCold()).isLessThan(5000);
   }
 
   /** Twenty feeds send a million rows a second, of which the last half second's are cold. */

@@ -17,7 +17,8 @@ class PromptRowsTest {
   private static final long FAST = 100_000;
 
   private final Set<Integer> uncached = new HashSet<>();
-  private final World world = new World(1, new Settings(Map.of()), (host, _) -> answer(host));
+  private final World world =
+      new World(1, new Settings(Map.of("order.backlogWidening", "8")), (host, _) -> answer(host));
   private final List<SimNode> nodes = world.addNodes(3);
   private final Terms terms =
       Terms.of(world.consensus().state().cluster(), nodes.getFirst().host());
@@ -28,7 +29,7 @@ class PromptRowsTest {
   @Test
   void withCachedIndexesTheyAreWhatWasJustJudgedUpToALimit() {
     assertThat(after(2_000, 1_000) / 1_000).isBetween(terms.aimMillis() - 1, terms.aimMillis());
-    assertThat(after(2_000, FAST)).isEqualTo(PromptRows.MOST_WIDENING * terms.coldRows());
+    assertThat(after(2_000, FAST)).isEqualTo(8 * terms.coldRows());
     assertThat(after(600, 10)).isEqualTo(terms.coldRows());
   }
 

@@ -3,6 +3,7 @@ package winnow.verdict.round.credit;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.base.host.Request;
+import winnow.base.host.Setting;
 import winnow.cluster.ledger.Member;
 
 /**
@@ -17,9 +18,6 @@ public final class PromptRows {
   /** Asks a node whether all its key indexes seem to be in the page cache. */
   public record AskCached() implements Request<Boolean> {}
 
-  /** One core judges this many times the cold rows in under 2 s, if they are old and cached. */
-  static final int MOST_WIDENING = 8;
-
   static final long ASK_MILLIS = 250;
   static final long TRUST_MILLIS = 1_000;
 
@@ -27,24 +25,33 @@ public final class PromptRows {
   static final long DOUBT_MILLIS = 10_000;
 
   private final Host host;
+
+  /**
+   * At 8, a warm statement of a fast load takes 28 to 60 ms, and not 80. It is 1 by default, since
+   * a cache that empties just as keys turn old then breaks the 5 s promise. Raise it where the
+   * indexes always fit the page cache. See journal/feeds-on-a-full-disk-queue.md.
+   */
+  private final long widening;
+
   private final Credit credit = new Credit();
   private volatile long cachedUntilMillis = Long.MIN_VALUE;
   private volatile long askAtMillis = Long.MIN_VALUE;
 
   PromptRows(Host host) {
     this.host = host;
+    widening = host.settings().getLong(Setting.ORDER_BACKLOG_WIDENING);
   }
 
   long at(long watermark, Terms terms) {
     long cold = terms.coldRows();
-    if (terms.pace().large()) {
+    if (widening <= 1 || terms.pace().large()) {
       return cold;
     }
     long rows;
     boolean asks;
     synchronized (this) {
       long now = host.nowMillis();
-      rows = Math.clamp(credit.keys(watermark, now, 1, terms), cold, MOST_WIDENING * cold);
+      rows = Math.clamp(credit.keys(watermark, now, 1, terms), cold, widening * cold);
       asks = rows > cold && now >= askAtMillis;
       if (asks) {
         askAtMillis = Long.MAX_VALUE;
