@@ -212,10 +212,12 @@ public final class Consensus {
       if (machine == null || member.phase() == Member.Phase.RETIRED) {
         continue;
       }
+      // A node that runs only between two watches gives signs of life all the same.
+      boolean ran =
+          machine.isResponsive()
+              || (machine.isRunning() && machine.host().wokeWithin(WATCH_MILLIS));
       boolean heard =
-          !withholding.contains(member.id())
-              && machine.isResponsive()
-              && world.wires().connects(current, machine);
+          !withholding.contains(member.id()) && ran && world.wires().connects(current, machine);
       int watches = heard ? 0 : silence.getOrDefault(member.id(), 0) + 1;
       silence.put(member.id(), watches);
       if (member.up() ? watches * WATCH_MILLIS >= silenceMillis : heard) {

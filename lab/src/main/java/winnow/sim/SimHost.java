@@ -27,6 +27,7 @@ public final class SimHost implements Host {
   private final long startMillis;
   private boolean alive = true;
   private long pausedUntilMicros;
+  private long wokeMicros;
   private long busyUntilMicros;
   private long spentMicros;
 
@@ -112,7 +113,13 @@ public final class SimHost implements Host {
     return world.nowMicros() < pausedUntilMicros;
   }
 
+  /** Whether a pause has ended so lately, although another may have begun since. */
+  boolean wokeWithin(long millis) {
+    return wokeMicros > 0 && world.nowMicros() - wokeMicros < millis * 1000;
+  }
+
   void pause(long millis) {
+    wokeMicros = pausedUntilMicros < world.nowMicros() ? pausedUntilMicros : wokeMicros;
     pausedUntilMicros = Math.max(pausedUntilMicros, world.nowMicros() + millis * 1000);
   }
 
