@@ -74,6 +74,16 @@ class SwappedCopyTest {
     execute(connection, sql.replace("@", suffix));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"EXPIRE BEFORE %d", "CLOSE id BEFORE 2"})
+  void aCopyThatWouldLetALateResendWinIsNotSwappedIn(String change) throws SQLException {
+    run(admin, "ALTER TABLE t@ " + change.formatted(number(admin, "SELECT watermark()")));
+
+    assertThatThrownBy(() -> run(admin, COPY + "TABLE t@" + SWAP))
+        .hasMessageContaining("would lack its expired keys and closed period");
+    assertThatThrownBy(() -> run(admin, "TABLE old@")).hasMessageContaining("does not exist");
+  }
+
   private long count() throws SQLException {
     return number(admin, "SELECT count(*) FROM t" + suffix + " WHERE id > 0");
   }

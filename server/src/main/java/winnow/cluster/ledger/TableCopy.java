@@ -1,6 +1,8 @@
 package winnow.cluster.ledger;
 
+import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.TableLifetime;
 
 /**
  * A table from which a transaction has stored rows, and which it renames or drops. Rows and columns
@@ -12,9 +14,17 @@ import winnow.base.row.WinnowException;
 public record TableCopy(long table, String name, long watermark) {
   /**
    * Throws if any row of the table has been numbered from the watermark on, covered or not, or if a
-   * column has been added or renamed.
+   * column has been added or renamed. Nor can a copy have the keys of expired rows.
    */
   void requireWhole(LedgerState state) {
+    TableLifetime lifetime = state.catalog().objects().lifetimeOf(table);
+    if (lifetime.floor().seq() > 0 || !lifetime.closed().closings().isEmpty()) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "table \"%s\" cannot give way to a copy, which would lack its expired keys and closed period"
+              .formatted(name),
+          "Late resends would win in the copy. If none can come, rename or drop the table in a transaction of its own.");
+    }
     if (hasLaterRows(state.extents())) {
       throw new WinnowException(
           CatalogCommit.CONFLICT,
