@@ -36,6 +36,10 @@ class LeadershipTest {
       long term = leader.ledger().server().term();
       for (TestNode node : cluster.nodes) {
         Arrays.fill((long[]) field(node.patience(), "worstBySecond"), 1000);
+        // Lateness that has passed adds only 2 s, so it has to last through the silence.
+        Field lateAt = node.patience().getClass().getDeclaredField("lateAtAwakeMillis");
+        lateAt.setAccessible(true);
+        lateAt.setLong(node.patience(), node.patience().awakeMillis() + 2500);
         await("patience", () -> node.patience().latenessMillis() > 0);
       }
 
