@@ -1,11 +1,14 @@
-# `as_of` a backup's own watermark shows more rows after its restore
+# `as_of` a backup's own watermark showed more rows after its restore
 
-**Found by** recorded histories. Open.
+**Found by** recorded histories.
 
 **How it showed.** A backup beside two feeds ended at 2190. There `winnow.as_of` gave 2,185 rows in the old cluster, and 2,190 in the restored one. `watermark()` told the number in use both times.
 
-**Cause.** The cut is where the ledger has numbered to, which can lie within a round. The old cluster's last stamp then grows past it, so `as_of` lowers the number. The restored stamp ends there.
+**Cause.** The cut was where the ledger had numbered to, which can lie within a round. The old cluster's last stamp then grew past it, so `as_of` lowered the number. The restored stamp ended there.
 
-**Not done.** The cut should be the end of a round. Cutting again until it is one might not end under load, so the backup needs the ledger's state at the entry that closes the round.
+**Fix.** Once its node has every acknowledged row in its state, a backup takes the first state whose order has no tail. The entry that makes a round leaves none, and a waiter sees
+each entry's state, so load cannot starve it. No joint stamp grows past the end of a round. The backup had to wait for that round's verdicts anyway.
+
+**Not done.** A backup that an earlier release cut within a round still restores in that way. It does not record whether its round went on, so a refusal would also hit the backups whose number is sound.
 
 **Test.** `BackupPastTest.asOfABackupsOwnWatermarkIsTheSameAfterItsRestore`.

@@ -17,7 +17,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
 
@@ -32,12 +31,11 @@ class BackupPastTest {
       assertThat(run(fresh.endpoints(), "restore", backup)).endsWith("exit 0");
       long before = rowsAt(old, saved);
       long after = rowsAt(fresh, saved);
-      KnownBug.shows(
-          "restored rows", () -> assertThat(after).as("restored rows").isEqualTo(before));
+      assertThat(after).as("restored rows").isEqualTo(before).isEqualTo(saved);
     }
   }
 
-  /** Backs up beside feeds until a run's watermark is one that {@code as_of} lowers. */
+  /** Backs up beside feeds 100 times, or until {@code as_of} lowers a run's watermark. */
   private static long backUpWithinARound(EmbeddedNode node, Path backup) throws Exception {
     AtomicBoolean over = new AtomicBoolean();
     try (Connection db = node.connect(0);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.base.row.Batch;
@@ -58,9 +59,14 @@ final class BackupReads {
     this.session = session;
   }
 
-  /** The catalog, once every row that was numbered by then has its verdict. */
+  /**
+   * The catalog at the end of a round, once every row that was numbered by then has its verdict.
+   * Within a round the last stamp may still grow, and {@code as_of} would then lower the cut's
+   * number here but not after a restore. The entry that makes a round always leaves no tail.
+   */
   CountedCut cut() {
-    LedgerState state = WinnowException.await(node.ledger().replica().awaitCommitted(COVER_MILLIS));
+    WinnowException.await(node.ledger().replica().awaitCommitted(COVER_MILLIS));
+    LedgerState state = awaitRounds(later -> later.order().tail().isEmpty());
     long numbered = state.order().numbered();
     awaitWatermark(numbered);
     Roles.Role role = session.role();
@@ -219,9 +225,13 @@ final class BackupReads {
 
   private LedgerState awaitWatermark(long needed) {
     session.transaction().catchUp();
+    return awaitRounds(later -> later.watermark() >= needed);
+  }
+
+  private LedgerState awaitRounds(Predicate<LedgerState> reached) {
     return WinnowException.await(
         node.ledger()
-            .await(later -> later.watermark() >= needed, COVER_MILLIS)
+            .await(reached, COVER_MILLIS)
             .exceptionally(
                 _ -> {
                   throw new WinnowException(
