@@ -290,6 +290,8 @@ class WholeClusterTest {
       await("acknowledgements", () -> acknowledged.size() > 20);
       cluster.killAll();
       crew.await(List.of(cutOff));
+      // The driver's close would write to the dead node, and can throw.
+      feed.abort(Runnable::run);
     } finally {
       cluster.up("768m", List.of());
     }

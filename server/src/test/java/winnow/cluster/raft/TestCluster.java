@@ -181,5 +181,6 @@ public final class TestCluster implements AutoCloseable {
   public void close() {
     nodes.parallelStream().forEach(TestNode::stop);
     assertThat(broken).isEmpty();
+    nodes.forEach(TestNode::awaitLastTasks);
   }
 }

@@ -316,6 +316,14 @@ public final class TestNode {
     network.close();
   }
 
+  /** A task that was running at the stop may still write. One that a test has hung is left. */
+  void awaitLastTasks() {
+    if (machine != null) {
+      Uninterruptibles.joinUninterruptibly(
+          Thread.ofPlatform().daemon().start(machine::awaitClosed), Duration.ofSeconds(2));
+    }
+  }
+
   /** Stops it without the papers that {@link #stop} writes, well before its next routine save. */
   void crashSoon() {
     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
