@@ -49,8 +49,7 @@ function findChromium() {
   }
 }
 
-async function post(path, body, type = "text/plain") {
-  const headers = { "content-type": type };
+async function post(path, body, headers = {}) {
   const response = await fetch(base + path, { method: "POST", body, headers });
   assert.equal(response.status, 200, await response.text());
 }
@@ -69,7 +68,7 @@ function trades(from, count, change = (trade) => trade) {
       }),
     );
   });
-  return post("tables/trades/rows", lines.join("\n"), "application/x-ndjson");
+  return post("tables/trades/rows", lines.join("\n"), { "content-type": "application/x-ndjson" });
 }
 
 async function run(sql) {
@@ -97,6 +96,13 @@ async function press(selector, clickCount) {
   await page.mouse.down({ clickCount });
   await page.mouse.up({ clickCount });
 }
+
+/** Gives the next presses this time, or their own again, so that a slow answer cannot part two. */
+const timePresses = (ms) =>
+  page.evaluate((value) => {
+    if (value === undefined) Reflect.deleteProperty(UIEvent.prototype, "timeStamp");
+    else Object.defineProperty(UIEvent.prototype, "timeStamp", { value, configurable: true });
+  }, ms);
 
 async function countOf(rows) {
   const body = `SELECT count(*)::int FROM ${rows}`;
@@ -127,7 +133,6 @@ async function whileHolding(pattern, work) {
     await work();
   } finally {
     release();
-    await page.unrouteAll({ behavior: "ignoreErrors" });
   }
 }
 
@@ -153,6 +158,7 @@ before(async () => {
 });
 
 after(async () => {
+  await page?.unrouteAll({ behavior: "ignoreErrors" });
   await browser?.close();
   winnow("cluster", "down", "--dir", folder);
   rmSync(folder, { recursive: true });
@@ -163,9 +169,8 @@ test("shows coverage, nodes and duplicates", async () => {
   await shows("#watermark", "50,253");
   await shows("#nodes", "leader");
   assert.equal(await page.locator("#nodes tbody tr").count(), NODES);
-  const cells = await page.locator("#tables td").allTextContents();
-  assert.deepEqual(cells.slice(0, 4), ["trades", "50,000", "253", "0.50%"]);
-  assert.match(cells.slice(4).join(), /^[\d.]+ [kM]B,[\d.]+ [kM]?B$/);
+  const cells = [/^trades$/, /^50,000$/, /^253$/, /^0\.50%$/, /^[\d.]+ [kM]B$/, /^[\d.]+ [kM]?B$/];
+  for (const [i, text] of cells.entries()) await shows(`#tables td:nth-child(${i + 1})`, text);
 });
 
 test("marks where the latest resends differ from their winners", async () => {
@@ -251,9 +256,12 @@ test("a double press of Run runs once, however fast the answer comes", async () 
     () => page.press("#sql", "Control+Enter"),
   ];
   for (const [k, again] of secondPresses.entries()) {
+    await timePresses(0);
     await run(`INSERT INTO pressed VALUES (${k})`);
     await answered();
+    await timePresses(500);
     await again();
+    await timePresses(undefined);
     await page.waitForTimeout(SETTLE_MS);
     assert.equal(await countOf(`raw.pressed WHERE k = ${k}`), 1);
   }
@@ -355,8 +363,10 @@ test("never shows one table's resends under another's name", async () => {
   await shows("#resends td", /^one25$/);
   await page.click("#older");
   await shows("#resends-note", "11 to 20");
-  for (const change of ["one RENAME TO x", "other RENAME TO one", "x RENAME TO other"])
-    await post("query", `ALTER TABLE ${change}`);
+  // In one transaction, since a page that saw no table of the chosen name would choose another.
+  const swap = `BEGIN; ALTER TABLE one RENAME TO x; ALTER TABLE other RENAME TO one;
+    ALTER TABLE x RENAME TO other; COMMIT`;
+  await post("query", swap, { accept: "application/vnd.winnow.preview+jsonl" });
   await shows("#resends-note", "15 differ among all duplicates. Showing 1 to 10.");
 });
 

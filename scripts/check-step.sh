@@ -6,6 +6,7 @@ shift
 cores=${WINNOW_TEST_CORES:?run ./check}
 trap 'printf "%-14s %4d s  %s\n" "$step" $SECONDS "$([ $? = 0 ] && echo passed || echo FAILED)" >>target/steps' EXIT
 trap 'exit 1' INT TERM
+exec > >(tee "target/$step.log") 2>&1
 
 # Maven finds the server's classes only after a compile phase. Steps that run together must not write them.
 built=(mvn -B -Dmaven.main.skip -Dmaven.resources.skip compile)
@@ -40,8 +41,8 @@ case $step in
       echo "Skipping the Python and Node.js clients: they need micromamba (https://mamba.readthedocs.io)." >&2
     fi
     ;;
-  lint) "${lab_cores[@]}" mvn -B -Plint spotless:check test-compile "$@" ;;
-  console) "${lab_cores[@]}" console/check ;;
+  lint) mvn -B -Plint spotless:check test-compile "$@" ;;
+  console) console/check ;;
   server-tests)
     "${server_cores[@]}" "${built[@]}" surefire:test@default-test -pl server -DforkCount="$server_forks" "$@"
     ;;
