@@ -55,8 +55,14 @@ public record Budget(long bytes, long reserveBytes) {
     return (int) (memtableBytes() * patience(salt) / 32);
   }
 
+  /** For the maxima of {@link Rising}, which leave room in it for any hints. */
   long maximaBytes() {
     return Math.min(bytes / 32, MAX_MAXIMA_BYTES);
+  }
+
+  /** How many hints each {@link VersionSearch} may keep. */
+  int hints() {
+    return (int) Long.highestOneBit(Math.max(1, maximaBytes() / 8 / Long.BYTES));
   }
 
   /**

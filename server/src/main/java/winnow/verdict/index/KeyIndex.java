@@ -97,6 +97,7 @@ public final class KeyIndex implements AutoCloseable {
     this.judgingVersions = new VersionSearch(guard, runs, hash, bits, judging);
     this.fewVersions = new VersionSearch(guard, runs, hash, bits, fewKeys);
     this.manyVersions = new VersionSearch(guard, runs, hash, bits, manyKeys);
+    limitHints();
     this.supersessions = new SupersessionLog(files.disk(), files.supersessions(), salt);
     this.upkeep = new Upkeep(guard, runs, log, judging, List.of(fewKeys, manyKeys));
   }
@@ -173,13 +174,14 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   public long memoryBytes() {
-    return guard.get(runs::memoryBytes) + rising.bytes();
+    return guard.get(runs::memoryBytes) + rising.bytes() + hintBytes();
   }
 
   /** Changes the budget, which the next {@link #tidy} keeps to. */
   public void limitMemory(Budget next) {
     if (!next.equals(budget)) {
       budget = next;
+      limitHints();
       untidy = true;
     }
   }
@@ -347,8 +349,8 @@ public final class KeyIndex implements AutoCloseable {
     guard.unlocked(
         () -> {
           Budget now = budget;
-          if (rising.bytes() > now.maximaBytes()) {
-            judging.inTurn(() -> rising.shrinkTo(now.maximaBytes()));
+          if (rising.bytes() > roomForMaxima()) {
+            judging.inTurn(() -> rising.shrinkTo(roomForMaxima()));
           }
           if (guard.get(runs::memtable).bytes() > now.memtableBytes(rising.needsFilter())) {
             judging.inTurn(this::emptyMemtable);
@@ -486,6 +488,21 @@ public final class KeyIndex implements AutoCloseable {
         });
   }
 
+  private void limitHints() {
+    List.of(judgingVersions, fewVersions, manyVersions)
+        .forEach(versions -> versions.limitHints(budget.hints()));
+  }
+
+  private long hintBytes() {
+    return judgingVersions.hintBytes() + fewVersions.hintBytes() + manyVersions.hintBytes();
+  }
+
+  private long roomForMaxima() {
+    long shared = budget.maximaBytes();
+    // Just after the budget has fallen, the hints may still be those of the larger one.
+    return shared - Math.min(hintBytes(), shared / 2);
+  }
+
   private int batchRows() {
     return metVersions
         ? Math.clamp(
@@ -506,7 +523,7 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   private void screen(KeyBatch batch) {
-    rising.raise(batch, budget.maximaBytes());
+    rising.raise(batch, roomForMaxima());
     screen(batch.hashes, batch.passed);
   }
 

@@ -10,10 +10,9 @@ import winnow.base.row.BytesColumn;
 /**
  * Finds winners of {@link VersionedKeys}. A base's heads rise in both version and number, so any of
  * them is found by doubling and halving its rank. Each step is one search for all the keys. It is
- * used only in its search's turn.
+ * used only in its search's turn, except where it says otherwise.
  */
 final class VersionSearch {
-  private static final int HINTS = 1 << 14;
   private static final int LEAST_HINTED_RANK = 3;
 
   /** The search for a base's last head whose version and number are within bounds. */
@@ -104,7 +103,9 @@ final class VersionSearch {
   private final Search search;
 
   /** For some much amended bases, half of the hash and the rank to try first. */
-  private long[] hints = {};
+  private volatile long[] hints = {};
+
+  private volatile int mostHints = 1;
 
   VersionSearch(Guard guard, Runs runs, KeyHash hash, int fingerprintBits, Search search) {
     this.guard = guard;
@@ -112,6 +113,19 @@ final class VersionSearch {
     this.hash = hash;
     this.fingerprintBits = fingerprintBits;
     this.search = search;
+  }
+
+  /** Takes a power of two. Safe from any thread. */
+  void limitHints(int most) {
+    mostHints = most;
+    if (hints.length > most) {
+      hints = new long[0];
+    }
+  }
+
+  /** Safe from any thread. */
+  long hintBytes() {
+    return (long) hints.length * Long.BYTES;
   }
 
   void find(Sought sought, List<Goal> goals) {
@@ -124,8 +138,9 @@ final class VersionSearch {
 
   /** Finds each goal's last head. */
   void findHeads(List<Goal> goals) {
-    if (hints.length > 0) {
-      goals.forEach(this::takeHint);
+    long[] known = hints;
+    if (known.length > 0) {
+      goals.forEach(goal -> takeHint(known, goal));
     }
     List<Goal> open = new ArrayList<>(goals);
     for (open.removeIf(Goal::isSettled); !open.isEmpty(); open.removeIf(Goal::isSettled)) {
@@ -156,19 +171,27 @@ final class VersionSearch {
         (goal, winner) -> goal.found = winner);
   }
 
-  private void takeHint(Goal goal) {
+  private void takeHint(long[] known, Goal goal) {
     long baseHash = baseHash(goal);
-    long hint = hints[(int) (baseHash >>> Integer.SIZE) & (HINTS - 1)];
+    long hint = known[slot(known, baseHash)];
     goal.hinted = (int) hint == (int) baseHash ? hint >>> Integer.SIZE : 0;
   }
 
   private void leaveHint(Goal goal) {
     if (goal.rank >= LEAST_HINTED_RANK && goal.highestVersion == Long.MAX_VALUE) {
-      hints = hints.length == 0 ? new long[HINTS] : hints;
+      long[] known = hints;
+      if (known.length != mostHints) {
+        known = new long[mostHints];
+        hints = known;
+      }
       long baseHash = baseHash(goal);
-      hints[(int) (baseHash >>> Integer.SIZE) & (HINTS - 1)] =
+      known[slot(known, baseHash)] =
           goal.rank << Integer.SIZE | Integer.toUnsignedLong((int) baseHash);
     }
+  }
+
+  private static int slot(long[] known, long baseHash) {
+    return (int) (baseHash >>> Integer.SIZE) & (known.length - 1);
   }
 
   private long baseHash(Goal goal) {

@@ -120,6 +120,23 @@ class VersionedIndexTest {
     }
   }
 
+  @Test
+  void hintsForMuchAmendedKeysAreCountedAndFollowTheBudget() {
+    try (KeyIndex index = open("a", 64)) {
+      index.limitMemory(new Budget(64 << 20));
+      send(index, IntStream.range(0, 100).mapToObj(version -> new Key("k", version)).toList());
+      long unasked = index.memoryBytes();
+      assertLookUpsAgree(index, sent.size());
+      assertThat(index.memoryBytes()).isGreaterThan(unasked);
+
+      index.limitMemory(new Budget(64 << 10));
+      index.tidy();
+      assertThat(index.memoryBytes()).isLessThanOrEqualTo(64 << 10);
+      assertLookUpsAgree(index, sent.size());
+      assertThat(index.memoryBytes()).isLessThanOrEqualTo(64 << 10);
+    }
+  }
+
   private KeyIndex open(String stem, int bits) {
     return KeyIndex.open(
         new IndexFiles(new LocalDisk(folder), stem), new KeyHash(42), bits, 64 << 10, 9);
