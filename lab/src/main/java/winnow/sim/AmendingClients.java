@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Field;
@@ -32,9 +32,7 @@ final class AmendingClients {
 
   private record Row(long seq, long id, long version, boolean cancelled) {}
 
-  private final World world;
-  private final Map<SimHost, Services> services;
-  private final Map<String, Integer> outcomes;
+  private final Requests requests;
   private final SplittableRandom random;
   private final Table table;
 
@@ -44,10 +42,9 @@ final class AmendingClients {
   private List<Row> raw = List.of();
   private long nextId = 1;
 
-  AmendingClients(World world, Map<SimHost, Services> services, Map<String, Integer> outcomes) {
-    this.world = world;
-    this.services = services;
-    this.outcomes = outcomes;
+  AmendingClients(Requests requests) {
+    World world = requests.world();
+    this.requests = requests;
     this.random = world.random().split();
     List<Field> fields =
         List.of(
@@ -77,9 +74,9 @@ final class AmendingClients {
                     .map(id -> random.nextLong(-1, 4) + (id == 0 ? nextId / 4 : 0))
                     .toArray()),
             LongColumn.of(Arrays.stream(ids).map(_ -> random.nextInt(8) == 0 ? 1 : 0).toArray()));
-    Services data = Objects.requireNonNull(services.get(node.host()));
+    Services data = requests.on(node);
     var _ =
-        observe(
+        requests.observe(
             "amending write",
             node,
             node.ledger()
@@ -93,42 +90,36 @@ final class AmendingClients {
   }
 
   CompletableFuture<?> scan(SimNode node) {
-    Services data = Objects.requireNonNull(services.get(node.host()));
-    return node.ledger()
-        .read()
-        .thenCompose(
-            state -> {
-              long watermark = anyWatermark(state);
-              return observe(
-                  "latest scan",
-                  node,
-                  readAll(data, state, watermark, Plan.Mode.LATEST),
-                  rows -> checks.add(() -> checkScan(watermark, rows)));
-            });
+    Services data = requests.on(node);
+    return atAnyWatermark(
+        node,
+        (state, watermark) ->
+            requests.observe(
+                "latest scan",
+                node,
+                readAll(data, state, watermark, Plan.Mode.LATEST),
+                rows -> checks.add(() -> checkScan(watermark, rows))));
   }
 
   CompletableFuture<?> lookUp(SimNode node) {
     long[] ids = LongStream.generate(this::knownId).limit(8).toArray();
     Batch keys = Batch.of(LongColumn.of(ids), LongColumn.of(new long[ids.length]));
-    Services data = Objects.requireNonNull(services.get(node.host()));
-    return node.ledger()
-        .read()
-        .thenCompose(
-            state -> {
-              long watermark = anyWatermark(state);
-              return observe(
-                  "latest lookup",
-                  node,
-                  data.lookup()
-                      .find(state, watermark, table.id(), KeyEncoding.encode(keys), Sought.LATEST),
-                  found -> checks.add(() -> checkLookUp(watermark, ids, found.seqs())));
-            });
+    Services data = requests.on(node);
+    return atAnyWatermark(
+        node,
+        (state, watermark) ->
+            requests.observe(
+                "latest lookup",
+                node,
+                data.lookup()
+                    .find(state, watermark, table.id(), KeyEncoding.encode(keys), Sought.LATEST),
+                found -> checks.add(() -> checkLookUp(watermark, ids, found.seqs()))));
   }
 
   /** Reads all raw rows, and checks every answer so far against them. */
   CompletableFuture<?> review(SimNode node) {
-    Services data = Objects.requireNonNull(services.get(node.host()));
-    return observe(
+    Services data = requests.on(node);
+    return requests.observe(
         "raw scan of versions",
         node,
         node.ledger()
@@ -187,6 +178,11 @@ final class AmendingClients {
     return rows;
   }
 
+  private CompletableFuture<?> atAnyWatermark(
+      SimNode node, BiFunction<LedgerState, Long, CompletableFuture<?>> read) {
+    return node.ledger().read().thenCompose(state -> read.apply(state, anyWatermark(state)));
+  }
+
   private long anyWatermark(LedgerState state) {
     return random.nextBoolean() ? state.watermark() : random.nextLong(state.watermark() + 1);
   }
@@ -195,10 +191,5 @@ final class AmendingClients {
     return random.nextInt(5) == 0
         ? 0
         : nextId - random.nextLong(random.nextBoolean() ? Math.min(nextId, 20) : nextId);
-  }
-
-  private <T> CompletableFuture<T> observe(
-      String what, SimNode node, CompletableFuture<T> answer, Consumer<T> check) {
-    return Clients.observe(world, outcomes, what, node, answer, check);
   }
 }

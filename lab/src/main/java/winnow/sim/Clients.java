@@ -2,11 +2,9 @@ package winnow.sim;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
@@ -32,21 +30,18 @@ final class Clients {
   private static final int FEEDS = 4;
 
   private final World world;
-  private final Map<SimHost, Services> services;
+  private final Requests requests;
   private final SplittableRandom random;
   private final Table table;
   private final Truth truth = new Truth();
-  private final Map<String, Integer> outcomes;
   private long nextKey;
   private long highestWatermark;
 
-  /** Creates the table. What became of each request is counted in {@code outcomes}. */
-  Clients(
-      World world, Map<SimHost, Services> services, Type keyType, Map<String, Integer> outcomes) {
-    this.world = world;
-    this.services = services;
+  /** Creates the table. */
+  Clients(Requests requests, Type keyType) {
+    this.world = requests.world();
+    this.requests = requests;
     this.random = world.random().split();
-    this.outcomes = outcomes;
     List<Field> fields =
         List.of(new Field("key", keyType, true), new Field("serial", Type.INT8, true));
     long id =
@@ -65,7 +60,7 @@ final class Clients {
     Batch rows =
         Batch.of(
             keyColumn(keys), LongColumn.of(LongStream.range(first, first + keys.length).toArray()));
-    Services data = on(node);
+    Services data = requests.on(node);
     long feed = random.nextInt(FEEDS);
     CompletableFuture<Long> acknowledgement =
         node.ledger()
@@ -77,7 +72,7 @@ final class Clients {
             truth.refused(first);
           }
         });
-    return observe(
+    return requests.observe(
         "write",
         node,
         acknowledgement,
@@ -106,12 +101,12 @@ final class Clients {
     List<Integer> columns =
         raw ? List.of(Plan.Scan.SEQ, 0, 1, Plan.Scan.EXCLUDED) : List.of(Plan.Scan.SEQ, 0, 1);
     Plan.Scan scan = new Plan.Scan(table, mode, columns, Expr.Literal.TRUE);
-    Services data = on(node);
+    Services data = requests.on(node);
     return snapshot(node)
         .thenCompose(
             state -> {
               long watermark = live ? state.watermark() : random.nextLong(state.watermark() + 1);
-              return observe(
+              return requests.observe(
                   "scan",
                   node,
                   data.reads().readAll(state, watermark, scan),
@@ -128,12 +123,12 @@ final class Clients {
   CompletableFuture<?> lookUp(SimNode node, boolean live) {
     long[] keys = LongStream.generate(this::knownKey).limit(8).toArray();
     BytesColumn encoded = KeyEncoding.encode(Batch.of(keyColumn(keys)));
-    Services data = on(node);
+    Services data = requests.on(node);
     return snapshot(node)
         .thenCompose(
             state -> {
               long watermark = live ? state.watermark() : random.nextLong(state.watermark() + 1);
-              return observe(
+              return requests.observe(
                   "lookup",
                   node,
                   data.lookup().find(state, watermark, table.id(), encoded),
@@ -157,7 +152,7 @@ final class Clients {
 
   private CompletableFuture<LedgerState> snapshot(SimNode node) {
     long floor = highestWatermark;
-    return observe(
+    return requests.observe(
         "watermark",
         node,
         node.ledger().read(),
@@ -165,47 +160,6 @@ final class Clients {
           Invariant.WATERMARK_NEVER_FALLS.check(state.watermark() >= floor, () -> "below " + floor);
           highestWatermark = Math.max(highestWatermark, state.watermark());
         });
-  }
-
-  private <T> CompletableFuture<T> observe(
-      String what, SimNode node, CompletableFuture<T> answer, Consumer<T> check) {
-    return observe(world, outcomes, what, node, answer, check);
-  }
-
-  /** Checks run as events of their own, since a future would swallow their failure. */
-  static <T> CompletableFuture<T> observe(
-      World world,
-      Map<String, Integer> outcomes,
-      String what,
-      SimNode node,
-      CompletableFuture<T> answer,
-      Consumer<T> check) {
-    SimHost process = node.host();
-    answer.whenComplete(
-        (value, failure) -> {
-          if (!process.isAlive()) {
-            return;
-          }
-          world.after(
-              0,
-              () -> {
-                if (failure == null) {
-                  outcomes.merge(what + " answered", 1, Integer::sum);
-                  check.accept(value);
-                } else {
-                  WinnowException error = WinnowException.of(failure);
-                  outcomes.merge(what + " " + error.state().code(), 1, Integer::sum);
-                  if (error.state().equals(SqlState.INTERNAL)) {
-                    throw new AssertionError(Invariant.ERRORS_ARE_CODED + ": " + what, error);
-                  }
-                }
-              });
-        });
-    return answer;
-  }
-
-  private Services on(SimNode node) {
-    return Objects.requireNonNull(services.get(node.host()));
   }
 
   /** A recent key, or any. */

@@ -61,8 +61,7 @@ final class ClosingClients {
   private record Found(long watermark, long floor, long id, long seq) {}
 
   private final World world;
-  private final Map<SimHost, Services> services;
-  private final Map<String, Integer> outcomes;
+  private final Requests requests;
   private final SplittableRandom random;
   private final Table table;
   private final TreeMap<Long, Row> stored = new TreeMap<>();
@@ -77,10 +76,9 @@ final class ClosingClients {
   private long nextId;
   private long seenUntil;
 
-  ClosingClients(World world, Map<SimHost, Services> services, Map<String, Integer> outcomes) {
-    this.world = world;
-    this.services = services;
-    this.outcomes = outcomes;
+  ClosingClients(Requests requests) {
+    this.world = requests.world();
+    this.requests = requests;
     this.random = world.random().split();
     List<Field> fields =
         List.of(
@@ -165,7 +163,7 @@ final class ClosingClients {
     var permit = RowWrite.Permit.ALWAYS;
     var parts = List.of(RowWrite.Part.of(table, rows));
     boolean whole = changes != null || random.nextInt(4) == 0;
-    Services data = on(node);
+    Services data = requests.on(node);
     CompletableFuture<Long> answer =
         node.ledger()
             .await(state -> state.index() >= table.id(), 1_000)
@@ -189,8 +187,7 @@ final class ClosingClients {
                     refused.add(number);
                   }
                 });
-    return Clients.observe(
-        world, outcomes, "closing write", node, answer, _ -> acknowledged.add(number));
+    return requests.observe("closing write", node, answer, _ -> acknowledged.add(number));
   }
 
   private List<LargeWrite.Piece> singly(Batch rows) {
@@ -218,14 +215,12 @@ final class ClosingClients {
   CompletableFuture<?> scan(SimNode node) {
     List<Integer> columns = List.of(Plan.Scan.SEQ, 2, 3, Plan.Scan.EXCLUDED);
     Plan.Scan scan = new Plan.Scan(table, Plan.Mode.RAW, columns, Expr.Literal.TRUE);
-    Services data = on(node);
+    Services data = requests.on(node);
     return node.ledger()
         .read()
         .thenCompose(
             state ->
-                Clients.observe(
-                    world,
-                    outcomes,
+                requests.observe(
                     "closing scan",
                     node,
                     data.reads().readAll(state, state.watermark(), scan),
@@ -254,12 +249,13 @@ final class ClosingClients {
       return CompletableFuture.completedFuture(false);
     }
     long[] ids = random.longs(8, 0, nextId + 1).toArray();
-    return Clients.observe(
-        world,
-        outcomes,
+    return requests.observe(
         "closing lookup",
         node,
-        on(node).lookup().find(state, watermark, table.id(), KeyEncoding.encode(keys(ids))),
+        requests
+            .on(node)
+            .lookup()
+            .find(state, watermark, table.id(), KeyEncoding.encode(keys(ids))),
         found -> {
           for (int i = 0; i < ids.length; i++) {
             lookUps.add(new Found(watermark, floor.at(watermark), ids[i], found.seqs()[i]));
@@ -313,23 +309,21 @@ final class ClosingClients {
       if (files.size() > segments + state().extents().archiveOf(table.id()).volumes().size()) {
         return node + " keeps " + files;
       }
-      for (KeyIndex index : ((Judging) on(node).lookup()).indexes()) {
+      for (KeyIndex index : ((Judging) requests.on(node).lookup()).indexes()) {
         // A shard is not rewritten for a few keys.
         if (index.keysByTable().getOrDefault(table.id(), 0L) > 1 + index.keys() / 64) {
           return node + " keeps the keys " + index.keysByTable();
         }
       }
     }
-    outcomes.put("stubs removed", state().extents().archiveOf(table.id()).removed().segments());
+    requests
+        .outcomes()
+        .put("stubs removed", state().extents().archiveOf(table.id()).removed().segments());
     return "";
   }
 
   private LedgerState state() {
     return world.consensus().state();
-  }
-
-  private Services on(SimNode node) {
-    return Objects.requireNonNull(services.get(node.host()));
   }
 
   private static long day(long id) {

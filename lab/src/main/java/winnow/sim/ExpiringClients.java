@@ -42,8 +42,7 @@ final class ExpiringClients {
   private record Scanned(Plan.Mode mode, long watermark, List<Row> rows) {}
 
   private final World world;
-  private final Map<SimHost, Services> services;
-  private final Map<String, Integer> outcomes;
+  private final Requests requests;
   private final SplittableRandom random;
   private final Table table;
   private final Multiset<Long> acknowledged = HashMultiset.create();
@@ -55,10 +54,9 @@ final class ExpiringClients {
   private long nextKey;
   private long numbered;
 
-  ExpiringClients(World world, Map<SimHost, Services> services, Map<String, Integer> outcomes) {
-    this.world = world;
-    this.services = services;
-    this.outcomes = outcomes;
+  ExpiringClients(Requests requests) {
+    this.world = requests.world();
+    this.requests = requests;
     this.random = world.random().split();
     List<Field> fields =
         List.of(new Field("value", Type.INT8, true), new Field("key", Type.INT8, true));
@@ -108,10 +106,8 @@ final class ExpiringClients {
     RowWrite write =
         new RowWrite(
             0, List.of(RowWrite.Part.of(table, rows)), true, changes, RowWrite.Permit.ALWAYS);
-    Services data = Objects.requireNonNull(services.get(node.host()));
-    return Clients.observe(
-        world,
-        outcomes,
+    Services data = requests.on(node);
+    return requests.observe(
         "expiring write",
         node,
         node.ledger()
@@ -142,15 +138,13 @@ final class ExpiringClients {
       columns.add(0);
     }
     Plan.Scan scan = new Plan.Scan(table, mode, columns, Expr.Literal.TRUE);
-    Services data = Objects.requireNonNull(services.get(node.host()));
+    Services data = requests.on(node);
     return node.ledger()
         .read()
         .thenCompose(
             state -> {
               long watermark = Math.max(0, state.watermark() - back);
-              return Clients.observe(
-                  world,
-                  outcomes,
+              return requests.observe(
                   "expiring scan",
                   node,
                   data.reads().readAll(state, watermark, scan),
@@ -197,7 +191,7 @@ final class ExpiringClients {
       Invariant.READS_START_AT_THEIR_FLOOR.check(
           scan.rows.equals(expected), () -> scan.mode + " at " + scan.watermark + " of " + floors);
     }
-    outcomes.merge("floors", floors.size() - 1, Integer::sum);
+    requests.outcomes().merge("floors", floors.size() - 1, Integer::sum);
     world
         .nodes()
         .forEach(
@@ -205,7 +199,9 @@ final class ExpiringClients {
                 forEachSegment(
                     node,
                     (segment, _) ->
-                        outcomes.merge("stubs", segment.isStub() ? 1 : 0, Integer::sum)));
+                        requests
+                            .outcomes()
+                            .merge("stubs", segment.isStub() ? 1 : 0, Integer::sum)));
   }
 
   private long freed() {

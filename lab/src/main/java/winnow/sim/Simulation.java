@@ -60,18 +60,16 @@ final class Simulation {
             random.nextLong(),
             settings(seed),
             (host, ledger) -> services.put(host, Services.start(host, ledger)));
+    Requests requests = new Requests(world, services, outcomes);
     world.addNodes(nodes > 0 ? nodes : oneOf(1, 2, 3, 3, 3, 4, 5, 5, 5, 7));
     world.consensus().observe((_, state) -> checkNoAlarm(state));
-    tables =
-        List.of(
-            new Clients(world, services, Type.TEXT, outcomes),
-            new Clients(world, services, Type.INT8, outcomes));
+    tables = List.of(new Clients(requests, Type.TEXT), new Clients(requests, Type.INT8));
     amending =
         seed < FIRST_EXPIRING_SEED && seed % FIRST_ARCHIVING_SEED >= FIRST_AMENDING_SEED
-            ? new AmendingClients(world, services, outcomes)
+            ? new AmendingClients(requests)
             : null;
-    expiring = seed >= FIRST_EXPIRING_SEED ? new ExpiringClients(world, services, outcomes) : null;
-    closing = seed >= FIRST_CLOSING_SEED ? new ClosingClients(world, services, outcomes) : null;
+    expiring = seed >= FIRST_EXPIRING_SEED ? new ExpiringClients(requests) : null;
+    closing = seed >= FIRST_CLOSING_SEED ? new ClosingClients(requests) : null;
   }
 
   /** Throws AssertionError if an invariant breaks. Otherwise counts what happened. */
