@@ -1,12 +1,11 @@
 package winnow.lab.cluster;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
-import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
+import winnow.tools.cli.DriverSockets;
 
 /**
  * Keeps hold of a connection's plain socket, so that another thread can cut it. The driver's own
@@ -34,8 +33,7 @@ public final class Tether {
     }
   }
 
-  /** The driver makes this by name, and asks it only for sockets that are not connected. */
-  public static final class Sockets extends SocketFactory {
+  public static final class Sockets extends DriverSockets {
     @Override
     public Socket createSocket() {
       Socket made = new Socket();
@@ -43,26 +41,6 @@ public final class Tether {
         CONNECTING.get().socket = made;
       }
       return made;
-    }
-
-    @Override
-    public Socket createSocket(String host, int port) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(String host, int port, InetAddress from, int fromPort) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(InetAddress host, int port) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Socket createSocket(InetAddress host, int port, InetAddress from, int fromPort) {
-      throw new UnsupportedOperationException();
     }
   }
 }

@@ -1,9 +1,7 @@
 package winnow.cluster.overlay;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -173,13 +171,12 @@ public final class Routes {
     return known;
   }
 
-  /** The worker that all nodes choose for a hash. One that fails moves only its own. */
+  /** The worker that all nodes choose for a hash. */
   public static Optional<Integer> keeperOf(long hash, Cluster cluster, Network network) {
     Seating seating = Seating.of(cluster);
     return cluster.active().stream()
         .map(Member::id)
         .filter(node -> !seating.isSpared(node) && seemsPrompt(cluster, network, node))
-        .max(
-            Comparator.comparingLong(node -> Hashing.komihash5_0().hashLongLongToLong(hash, node)));
+        .min(seating.keepersFirst(hash));
   }
 }

@@ -1,5 +1,6 @@
 package winnow.cluster.overlay;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.ArrayDeque;
@@ -170,6 +171,15 @@ public final class Seating {
   /** Whether the member is a voter or a relay that should be given no rows and no key ranges. */
   public boolean isSpared(int node) {
     return rowOf(node) >= 0 && columnOf(node) < 0;
+  }
+
+  /**
+   * The order in which all nodes choose a member to keep what has this hash. Workers come before
+   * the spared. Passing a member over moves only what it kept.
+   */
+  public Comparator<Integer> keepersFirst(long hash) {
+    return Comparator.comparing(this::isSpared)
+        .thenComparingLong(node -> Hashing.komihash5_0().hashLongLongToLong(hash, node));
   }
 
   /** Negative for a node that is no member. */

@@ -1,7 +1,5 @@
 package winnow.query.engine.kept;
 
-import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -24,14 +22,9 @@ public final class GroupKeepers {
 
   private GroupKeepers() {}
 
-  /** The members that are in line to keep it, from the first on. Workers come before the spared. */
+  /** The members that are in line to keep it, from the first on. */
   public static Stream<Integer> inLine(Cluster cluster, long hash) {
-    Seating seating = Seating.of(cluster);
-    return cluster.active().stream()
-        .map(Member::id)
-        .sorted(
-            Comparator.comparing(seating::isSpared)
-                .thenComparingLong(node -> Hashing.komihash5_0().hashLongLongToLong(hash, node)));
+    return cluster.active().stream().map(Member::id).sorted(Seating.of(cluster).keepersFirst(hash));
   }
 
   /** Those that should keep it now. */
