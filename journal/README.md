@@ -118,6 +118,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [A tenth of the full size](sixty-machines.md)
 - [A tenth of the cluster, with the hardest keys](tenth-with-random-keys.md)
 - [The whole cluster: 40 billion rows](whole-cluster.md)
+- [The first reports on 45 machines](cold-readers-on-45-machines.md)
 - [Overload in a large cluster](overload.md)
 - [Late rounds in a large cluster](late-rounds.md)
 - [Each node judges whether it lags](slow-machines.md)
