@@ -9,6 +9,7 @@
 **Fix.** Once its node has every acknowledged row in its state, a backup takes the first state whose order has no tail. The entry that makes a round leaves none, and a waiter sees
 each entry's state, so load cannot starve it. No joint stamp grows past the end of a round. The backup had to wait for that round's verdicts anyway.
 
-**Not done.** A backup that an earlier release cut within a round still restores in that way. It does not record whether its round went on, so a refusal would also hit the backups whose number is sound.
+**Earlier releases' backups** do not record whether their round went on, so the same answer cannot be given. The number is sound if the last stamp is not joint, or has seen the watermark reach it,
+as in a quiet cluster. Otherwise the restore notes it in a property, which later backups carry along, and `as_of` refuses it. That also hits some sound numbers, so the hint names the end of the gap, which has the same rows.
 
-**Test.** `BackupPastTest.asOfABackupsOwnWatermarkIsTheSameAfterItsRestore`.
+**Tests.** `BackupPastTest.asOfABackupsOwnWatermarkIsTheSameAfterItsRestore`, and `EarlyWatermarksTest.aBackupsWatermarkIsRefused…`. For the second, 0.5.0 took backups beside six feeds until `as_of` lowered one's number.

@@ -41,6 +41,32 @@ class EarlyWatermarksTest {
     }
   }
 
+  /** Release 0.5.0 made the backup beside feeds. It ends at 3186, where as_of gave 3,176 rows. */
+  @Test
+  void aBackupsWatermarkIsRefusedIfItsClusterMayHaveLoweredIt(@TempDir Path dir) throws Exception {
+    ReleasedFiles.unpack(ReleasedFiles.BACKUPS.resolve("0.5.0-within-a-round.tar.gz"), dir);
+    String count = "SELECT count(*) FROM raw.t";
+    String backup = dir.resolve("backup").toString();
+    for (String life : List.of("restored", "restored-again")) {
+      try (ProcessCluster cluster = ProcessCluster.start(dir.resolve(life), 1);
+          Connection db = cluster.connect(0)) {
+        String url = "--url=" + cluster.endpoints().url();
+        cluster.winnow("restore", backup, url);
+        execute(db, "SET winnow.as_of = " + number(db, "SELECT watermark()"));
+        assertThat(number(db, count)).isEqualTo(3186);
+        execute(db, "SET winnow.as_of = 3176");
+        assertThat(number(db, count)).isEqualTo(3176);
+        execute(db, "SET winnow.as_of = 3186");
+        assertThatThrownBy(() -> number(db, count))
+            .hasFieldOrPropertyWithValue("SQLState", "22023")
+            .hasMessageContainingAll("within a round", "3176");
+        cluster.winnow("verify", url);
+        backup += "-of-" + life;
+        cluster.winnow("backup", backup, url);
+      }
+    }
+  }
+
   private static long countAt(Connection db, long watermark) throws SQLException {
     execute(db, "SET winnow.as_of = " + watermark);
     return number(db, "SELECT count(*) FROM kept");

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 import winnow.tools.files.BackupCrew;
@@ -71,6 +72,26 @@ class CommandsDuringExpiryTest {
       assertThatThrownBy(() -> Export.run(crew, "t", dir.resolve("past.csv"), watermark, _ -> {}))
           .hasMessageContaining("have expired");
       assertThat(dir.resolve("past.csv")).doesNotExist();
+    }
+  }
+
+  @Test
+  void anExportOutlastsTheStepsOfARetention() throws Exception {
+    Meddling steps = Meddling.eachTime("as_of = \\d+", this::freeAllButANewRow);
+    try (BackupCrew crew =
+        new BackupCrew(() -> steps.with(node.connect(0)), _ -> steps.with(node.connect(0)), 1)) {
+      KnownBug.shows(
+          "have expired since", () -> Export.run(crew, "t", dir.resolve("t.csv"), null, _ -> {}));
+    }
+  }
+
+  private void freeAllButANewRow() throws SQLException {
+    long next = number(db, "SELECT watermark()");
+    execute(db, "INSERT INTO t VALUES (%d, 1)".formatted(next));
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + next);
+    while (node.ledger().state().catalog().objects().lifetimes().values().stream()
+        .noneMatch(lifetime -> lifetime.floor().freed() == next)) {
+      Pause.millis(100);
     }
   }
 

@@ -11,12 +11,14 @@ import static winnow.tools.files.Commands.run;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
 
@@ -27,7 +29,7 @@ class BackupPastTest {
     Path backup = dir.resolve("backup");
     try (EmbeddedNode old = EmbeddedNode.start(dir.resolve("old"));
         EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh"))) {
-      long saved = backUpWithinARound(old, backup);
+      long saved = backUpWithinARound(old, backup, 100);
       assertThat(run(fresh.endpoints(), "restore", backup)).endsWith("exit 0");
       long before = rowsAt(old, saved);
       long after = rowsAt(fresh, saved);
@@ -35,8 +37,28 @@ class BackupPastTest {
     }
   }
 
-  /** Backs up beside feeds 100 times, or until {@code as_of} lowers a run's watermark. */
-  private static long backUpWithinARound(EmbeddedNode node, Path backup) throws Exception {
+  /** The standby's leader has watched since before the backup, as if it had seen those times. */
+  @Test
+  @Timeout(120)
+  void aTimeAfterTheBackupIsRefusedByAStandbyThatRanMeanwhile(@TempDir Path dir) throws Exception {
+    Path backup = dir.resolve("backup");
+    try (EmbeddedNode standby = EmbeddedNode.start(dir.resolve("standby"));
+        EmbeddedNode old = EmbeddedNode.start(dir.resolve("old"));
+        Connection db = standby.connect(0)) {
+      backUpWithinARound(old, backup, 3);
+      Instant between = Instant.now();
+      Pause.millis(600);
+      assertThat(run(standby.endpoints(), "restore", backup)).endsWith("exit 0");
+
+      execute(db, "SET winnow.as_of = '" + between + "'");
+      assertThatThrownBy(() -> number(db, "SELECT count(*) FROM raw.t"))
+          .hasMessageContaining("no watermark is known");
+    }
+  }
+
+  /** Backs up beside feeds so many times, or until {@code as_of} lowers a run's watermark. */
+  private static long backUpWithinARound(EmbeddedNode node, Path backup, int mostRuns)
+      throws Exception {
     AtomicBoolean over = new AtomicBoolean();
     try (Connection db = node.connect(0);
         ExecutorService feeds = Executors.newCachedThreadPool()) {
@@ -57,7 +79,7 @@ class BackupPastTest {
         for (int runs = 1; ; runs++) {
           assertThat(run(node.endpoints(), "backup", backup)).endsWith("exit 0");
           long saved = requireNonNull(BackupManifest.read(backup)).watermark();
-          if (rowsAt(node, saved) < saved || runs == 100) {
+          if (rowsAt(node, saved) < saved || runs == mostRuns) {
             return saved;
           }
         }

@@ -31,7 +31,7 @@ public final class Meddling {
     this.repeats = repeats;
   }
 
-  static Meddling eachTime(String pattern, Action action) {
+  public static Meddling eachTime(String pattern, Action action) {
     return new Meddling(pattern, action, true);
   }
 

@@ -23,6 +23,9 @@ public final class Restoration {
   /** Followed by a backup's watermark, it holds the first number given after its restore. */
   static final String GAP = "restore/gap/";
 
+  /** Followed by a backup's watermark, it holds what its cluster may have lowered that to. */
+  private static final String LOWERED = "restore/lowered/";
+
   private static final long EPOCH_MILLIS = 1_735_689_600_000L;
   private static final long NUMBERS_PER_MILLI = 1 << 14;
   private static final long LEAST_GAP = 1L << 40;
@@ -70,6 +73,30 @@ public final class Restoration {
                     + ".");
           }
         });
+  }
+
+  /**
+   * The properties to add for a backup that may end within a round, given its last stamp. The old
+   * cluster's stamp went on growing if the round did, and {@code as_of} then lowered the backup's
+   * watermark there.
+   */
+  public static Map<String, String> ofEndWithinRound(Stamp last) {
+    return last.joint() && last.watermark() < last.endSeq()
+        ? Map.of(LOWERED + last.endSeq(), Long.toString(last.firstSeq()))
+        : Map.of();
+  }
+
+  /** Refuses a number that may have stood for a lower watermark before a restore. */
+  public static void requireOneMeaning(Catalog catalog, long asOf) {
+    String lowered = catalog.properties().get(LOWERED + asOf);
+    if (lowered != null) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "watermark %d ends a backup that a release before 0.6.0 may have cut within a round"
+              .formatted(asOf),
+          "If so, the old cluster read it as %s. If watermark() gave it, use %s, which has the same rows."
+              .formatted(lowered, catalog.properties().get(GAP + asOf)));
+    }
   }
 
   /** Applies a command, unless it would disturb a restore that is under way. */

@@ -35,6 +35,9 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
           case AsOf.Time(long millis) -> at(node, state, watermarkAt(node, state, millis));
         };
     Restoration.requireReadable(point.state.catalog(), point.watermark);
+    if (point.chosen) {
+      Restoration.requireOneMeaning(point.state.catalog(), point.watermark);
+    }
     return point;
   }
 

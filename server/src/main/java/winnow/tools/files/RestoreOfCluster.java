@@ -213,8 +213,8 @@ final class RestoreOfCluster {
       }
     }
     out.printf(
-        "Every _seq and watermark up to %s is as it was. New rows are numbered from %s.%n",
-        cut.watermark(), resumed);
+        "Every _seq and watermark %s %s is as it was. New rows are numbered from %s.%n",
+        cut.endProperties().isEmpty() ? "up to" : "below", cut.watermark(), resumed);
     if (!cut.hasPasswords()) {
       out.println("The backup has no passwords. Give each role one with ALTER ROLE.");
     }

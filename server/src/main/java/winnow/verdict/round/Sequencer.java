@@ -22,6 +22,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.OrderCommand;
 import winnow.cluster.ledger.OrderCommand.Numbering;
+import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.WatermarkObservation;
 import winnow.verdict.round.credit.Accounts;
@@ -274,8 +275,10 @@ public final class Sequencer {
     List<Round> open = uncovered.subList(coverage.size(), uncovered.size());
     long waitedMillis = open.isEmpty() ? 0 : now - entry(open.getFirst().number()).sinceMillis;
     Cutter.Cut cut = cutter.next(state, open, waitedMillis, now);
+    // A stamp within a restore would give the times since its backup a watermark.
     boolean stampDue =
         state.timeline().lacksRise(state.order())
+            && Restoration.running(state.catalog()) == null
             && observer.knowsTime()
             && now - proposedMillis >= IDLE_MILLIS;
     if (cut == null && coverage.isEmpty() && !stampDue) {

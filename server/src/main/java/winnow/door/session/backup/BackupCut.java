@@ -8,6 +8,8 @@ import org.pcollections.TreePMap;
 import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.catalog.CatalogItem;
 import winnow.cluster.ledger.catalog.CatalogObjects;
 import winnow.cluster.ledger.old.OldCatalog;
@@ -55,12 +57,24 @@ public record BackupCut(
             .with(CatalogObjects.NONE.withAll(items)));
   }
 
+  private boolean isBefore060() {
+    return items.isEmpty();
+  }
+
+  /** What a restore adds to its properties, since releases before 0.6.0 cut within rounds too. */
+  public Map<String, String> endProperties() {
+    List<Stamp> stamps = laterStamps.stamps();
+    return isBefore060() && !stamps.isEmpty()
+        ? Restoration.ofEndWithinRound(stamps.getLast())
+        : Map.of();
+  }
+
   /**
-   * What tells a restore of this cut from that of any other. One that has no items is from 0.5.0 or
-   * before, and keeps its name, so that an interrupted restore can go on after an upgrade.
+   * What tells a restore of this cut from that of any other. One from before 0.6.0 keeps its name,
+   * so that an interrupted restore can go on after an upgrade.
    */
   public String name() {
-    var format = items.isEmpty() ? new Envelope<>(FORMAT.name(), 1, BackupCut.class) : FORMAT;
+    var format = isBefore060() ? new Envelope<>(FORMAT.name(), 1, BackupCut.class) : FORMAT;
     return Hashing.sha256().hashBytes(format.seal(this)).toString();
   }
 }

@@ -71,9 +71,11 @@ public final class CatalogRefill {
     }
     Catalog saved = cut.catalog();
     Catalog now = ledger.state().catalog();
+    Map<String, String> properties = withNewIds(saved.properties(), cut, now);
+    properties.putAll(cut.endProperties());
     inEntries(
         ledger,
-        withNewIds(saved.properties(), cut, now).entrySet(),
+        properties.entrySet(),
         property -> property.getKey().length() + property.getValue().length(),
         some -> new RestorationCommand.Define(backup, ImmutableMap.copyOf(some)));
     inEntries(
