@@ -16,6 +16,8 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
+import winnow.lab.cluster.KeptViews;
 import winnow.lab.cluster.ProcessCluster;
 
 @Timeout(300)
@@ -25,9 +27,7 @@ class AllAmendedTest {
 
   @Test
   void theSmallestNodeFollowsAmendmentsOfEveryTrade(@TempDir Path folder) throws Exception {
-    try (ProcessCluster node =
-            new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of())
-                .up("256m", List.of());
+    try (ProcessCluster node = start(folder);
         ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
         Connection db = node.connect(0)) {
       execute(db, "CREATE TABLE t (id int, v int, PRIMARY KEY (id, v)) WITH (version_column = v)");
@@ -49,6 +49,52 @@ class AllAmendedTest {
         }
       }
     }
+  }
+
+  @Test
+  void aViewFarBehindScatteredAmendmentsIsNoSlowerThanItsQuery(@TempDir Path folder)
+      throws Exception {
+    try (ProcessCluster node = start(folder);
+        Connection db = node.connect(0)) {
+      execute(
+          db,
+          "CREATE TABLE t (id bigint, v int, gone boolean, account int, amount int, PRIMARY KEY (id, v))"
+              + " WITH (version_column = v, cancel_column = gone)");
+      execute(
+          db, "INSERT INTO t SELECT g, 1, false, g % 100, 1 FROM generate_series(0, 2999999) g");
+      execute(
+          db,
+          "CREATE MATERIALIZED VIEW sums AS SELECT account, sum(v / amount) AS v FROM latest.t GROUP BY 1");
+      KeptViews.await(db, 1);
+      // A row that the view fails on holds it back as a flood does, but on a machine of any speed.
+      execute(db, "INSERT INTO t VALUES (-1, 1, false, -1, 0)");
+      execute(
+          db,
+          "INSERT INTO t SELECT id, 2, false, id % 100, 1"
+              + " FROM (SELECT g::bigint * 104729 % 3000000 AS id FROM generate_series(1, 1500000) g) s");
+
+      long kept = leastNanosForAnAccount(db);
+      execute(db, "SET winnow.cache = off");
+      long computed = leastNanosForAnAccount(db);
+
+      KnownBug.shows(
+          "the view's time", () -> assertThat(kept).as("the view's time").isLessThan(2 * computed));
+    }
+  }
+
+  private static long leastNanosForAnAccount(Connection db) throws SQLException {
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < 10; i++) {
+      long start = System.nanoTime();
+      assertThat(number(db, "SELECT v FROM sums WHERE account = 17")).isEqualTo(45_000);
+      least = Math.min(least, System.nanoTime() - start);
+    }
+    return least;
+  }
+
+  private static ProcessCluster start(Path folder) throws Exception {
+    return new ProcessCluster(folder, 1, ProcessCluster.freePort(1), Map.of())
+        .up("256m", List.of());
   }
 
   private static long ask(ProcessCluster node, String sql) throws SQLException {
