@@ -42,7 +42,7 @@ The floor is a field of its own in a read's plan. Passed as the plan's first num
 | `_differs` | Holders keep findings from before the winner expired. A table with a floor uses them only to skip equal losers, and finds the other winners again. |
 | Counts | The entry carries how many rows and losers lie below the floor, since the ledger does not know where the floor cuts a segment. |
 | `verify`, backups | They read `keys.t`, a scan that passes the floor and names only key columns. A backup's catalog has all rows below a floor as freed. With the live catalog, one taken within the 20 s restored a past in which those rows showed with NULLs: a sum of 100 for 200. |
-| Followers | Lower bounds on `_seq` are carried down the whole plan before it runs, and a position in another table is read once more for that. Checking only a scan's own range missed bounds under `OR`, `NOT` and `CASE`, above limits and windows, and in joins with more than one row. |
+| Followers | Lower bounds on `_seq` are carried down the whole plan before it runs, and a position in another table is read once more for that. Checking only a scan's own range missed bounds under `OR`, `NOT` and `CASE`, above limits and windows, and in joins with more than one row. Sums and quotients are solved for `_seq`. A position that comes out NULL is sought again among the expired keys. Refusing every other use of `_seq` was dropped: it would end joins that ask which row came first, and a `CASE` that marks a change of units. Nested views can double the bounds at each level, so over 20,000 are refused with `54001`. |
 | One table's restore | A folder can have rows, then only keys, then rows, and a table has one floor. So the keys' winners are sent first, and expired. Their losers are left out, since they would beat winners that come later. |
 | Rebuilding the index | It leaves out losers, whose winners' stubs may be gone. |
 

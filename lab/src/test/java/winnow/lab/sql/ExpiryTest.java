@@ -259,6 +259,7 @@ class ExpiryTest {
             "t WHERE _seq >= #::float8",
             "t WHERE _seq::int > # - 0.5",
             "t WHERE CASE WHEN amount = 2 THEN _seq >= # ELSE _seq >= 2000 END",
+            "t WHERE CASE WHEN _seq >= # THEN amount = 2 ELSE false END",
             "t WHERE _seq >= ALL (SELECT at FROM jobs WHERE name = # AND part = 1)",
             "t WHERE _seq >= ANY (SELECT at FROM jobs WHERE name = #)",
             "t WHERE _seq >= (SELECT at FROM jobs WHERE name = # ORDER BY _seq LIMIT 1) OR id < 0",
@@ -269,14 +270,104 @@ class ExpiryTest {
             "jobs, LATERAL (SELECT id FROM t WHERE _seq >= at ORDER BY _seq LIMIT 2000) x WHERE name = #",
             "(SELECT _seq AS seq FROM t ORDER BY id LIMIT 9999) x WHERE seq >= #",
             "ranked WHERE seq >= # AND r > 0")) {
-      String count = "SELECT count(*) FROM " + rows;
-      refused(EXPIRED, db, count.replace("#", Long.toString(cut - 1)));
-      try (PreparedStatement prepared = db.prepareStatement(count.replace("#", "?"))) {
-        prepared.setLong(1, cut - 1);
-        assertThatThrownBy(prepared::executeQuery, rows).hasMessageContaining("starts at _seq");
-      }
-      assertThat(number(db, count.replace("#", "0"))).as(rows).isEqualTo(1500);
-      assertThat(number(db, count.replace("#", Long.toString(cut)))).as(rows).isEqualTo(1500);
+      assertRefusedOnlyBelowTheFloor("SELECT count(*) FROM " + rows);
+    }
+  }
+
+  /** The query counts the winners from the position # on. */
+  private void assertRefusedOnlyBelowTheFloor(String count) throws SQLException {
+    try (PreparedStatement prepared = db.prepareStatement(count.replace("#", "?"))) {
+      prepared.setLong(1, cut - 1);
+      assertThatThrownBy(prepared::executeQuery, count).hasMessageContaining("starts at _seq");
+    }
+    refused(EXPIRED, db, count.replace("#", Long.toString(cut - 1)));
+    assertThat(number(db, count.replace("#", "0"))).as(count).isEqualTo(1500);
+    assertThat(number(db, count.replace("#", Long.toString(cut)))).as(count).isEqualTo(1500);
+  }
+
+  @Test
+  void aFollowerIsRefusedIfItsBoundIsArithmetic() throws Exception {
+    fill();
+    execute(db, "CREATE TABLE one (n int PRIMARY KEY)");
+    execute(db, "INSERT INTO one VALUES (1)");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    for (String rows :
+        List.of(
+            "t WHERE _seq + 1 > #",
+            "t WHERE _seq - # BETWEEN 0 AND 9999",
+            "t WHERE # - _seq <= 0",
+            "t WHERE -_seq < 1 - #",
+            "t WHERE 2 * (_seq + 1) > 2 * #",
+            "t WHERE _seq / 4.0 >= # / 4.0",
+            "t WHERE _seq / 100 >= # / 100",
+            "t WHERE _seq / 100 > # / 100 - 1",
+            "t WHERE floor(_seq / 100.0) > # / 100 - 1",
+            "t, one WHERE t._seq + n > #",
+            "t WHERE _seq - (SELECT # * n FROM one) >= 0",
+            "t WHERE _seq > (SELECT # * n FROM one) - (SELECT max(n) FROM one)",
+            "(SELECT _seq + 1 AS next FROM t ORDER BY id LIMIT 9999) x, one WHERE next > # * n")) {
+      assertRefusedOnlyBelowTheFloor("SELECT count(*) FROM " + rows);
+    }
+    String bucket = "SELECT count(*) FROM raw.t WHERE _seq / 1000 = ";
+    refused(EXPIRED, db, bucket + 1);
+    refused(EXPIRED, db, "SELECT * FROM t WHERE div(_seq, 1000) IN (1, 2)");
+    assertThat(number(db, bucket + 2)).isEqualTo(1000);
+  }
+
+  @Test
+  void aFollowerIsRefusedIfItsBoundIsInAnAggregate() throws Exception {
+    fill();
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    for (String count :
+        List.of(
+            "count(*) FILTER (WHERE _seq >= #), count(*) FROM t",
+            "count(*) FILTER (WHERE _seq >= (SELECT max(#) FROM sys.tables)) FROM t",
+            "count(*) FILTER (WHERE _seq >= #) OVER () FROM t LIMIT 1",
+            "count(DISTINCT note) FILTER (WHERE _seq >= #) FROM t",
+            "count(*) FILTER (WHERE fresh) FROM (SELECT _seq >= # AS fresh FROM t) marked",
+            "count(CASE WHEN _seq >= # THEN note END) FROM t",
+            "-sum(-CASE WHEN _seq >= # THEN amount END / 2) FROM t",
+            "sum(CASE WHEN _seq >= # THEN 1 ELSE 0 END) FROM t GROUP BY amount",
+            "sum(CASE WHEN _seq >= # THEN amount / 2.0 ELSE 0 END)::int FROM t",
+            "sum(CASE WHEN _seq < # THEN 0 WHEN id > 0 THEN 1 ELSE -1 END) FROM t",
+            "sum((amount - 1) * (_seq >= #)::int) FROM t",
+            "count(*) FROM (SELECT FROM t GROUP BY id HAVING max(_seq) >= #) changed")) {
+      assertRefusedOnlyBelowTheFloor("SELECT " + count);
+    }
+    String behind = " FROM t WHERE _seq >= 100";
+    refused(EXPIRED, db, "SELECT id, count(*) FILTER (WHERE _seq >= 2000) OVER ()" + behind);
+    refused(EXPIRED, db, "SELECT count(*)" + behind + " GROUP BY id % 2 HAVING max(_seq) >= 2000");
+    for (String count :
+        List.of(
+            "sum(CASE WHEN _seq >= 100 THEN 1 ELSE 100 END) FROM t",
+            "sum(CASE WHEN _seq < 100 THEN 1 ELSE 0 END) + 1500 FROM t",
+            "count(*) - count(*) FILTER (WHERE _seq < 100) FROM t",
+            "count(*) FILTER (WHERE _seq >= 100) FROM t WHERE _seq >= " + cut)) {
+      assertThat(number(db, "SELECT " + count)).as(count).isEqualTo(1500);
+    }
+  }
+
+  @Test
+  void aFollowerIsRefusedIfTheRowThatItSawLastHasExpired() throws Exception {
+    fill();
+    execute(db, "CREATE TABLE jobs (name int PRIMARY KEY, last_id bigint)");
+    execute(db, "INSERT INTO jobs VALUES (7, 7), (2000, 2000)");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    for (String rows :
+        List.of(
+            "WHERE _seq > (SELECT _seq FROM t WHERE id = #)",
+            "WHERE _seq > (SELECT max(_seq) FROM t WHERE id = #)",
+            "WHERE _seq > (SELECT _seq FROM t WHERE id = (SELECT max(#) FROM sys.tables))",
+            "WHERE _seq > (SELECT _seq FROM keys.t WHERE id = #)",
+            "WHERE EXISTS (SELECT FROM keys.t k WHERE k.id = # AND t._seq > k._seq)",
+            "JOIN t seen ON t._seq > seen._seq WHERE seen.id = #",
+            ", t seen, jobs WHERE name = # AND seen.id = last_id AND t._seq > seen._seq",
+            "JOIN raw.t seen ON t._seq > seen._seq WHERE seen.id = #",
+            ", (SELECT _seq AS at FROM keys.t WHERE id <= # ORDER BY id DESC LIMIT 1) k WHERE _seq > at")) {
+      String count = "SELECT count(*) FROM t " + rows;
+      refused(EXPIRED, db, count.replace("#", "7"));
+      assertThat(number(db, count.replace("#", "2000"))).as(rows).isEqualTo(1000);
+      assertThat(number(db, count.replace("#", "0"))).as(rows).isZero();
     }
   }
 
@@ -294,7 +385,9 @@ class ExpiryTest {
             "EXISTS (SELECT FROM t near WHERE t._seq BETWEEN near._seq - 200 AND near._seq)",
             "EXISTS (SELECT FROM excluded.t e WHERE t._seq > e._winner_seq)",
             "EXISTS (SELECT FROM generate_series(0, 1) g WHERE CASE WHEN g > 0 THEN _seq > 1550 / g END)",
-            "EXISTS (SELECT FROM keys.t k WHERE k.id = 7 AND t._seq > k._seq)")) {
+            "_seq - amount >= 100",
+            "_seq * -1 > -9999 AND 9999 - _seq > 100 AND _seq % 4 >= 0",
+            "EXISTS (SELECT FROM keys.t k WHERE k.id < 7 AND t._seq - k._seq > 0)")) {
       assertThat(number(db, "SELECT count(*) FROM t WHERE " + condition))
           .as(condition)
           .isEqualTo(1500);

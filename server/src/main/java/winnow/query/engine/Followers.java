@@ -1,20 +1,27 @@
 package winnow.query.engine;
 
-import java.util.ArrayList;
+import static winnow.query.engine.ColumnOrigins.beneath;
+import static winnow.query.engine.ColumnOrigins.isColumn;
+import static winnow.query.engine.ColumnOrigins.readsRowNumber;
+import static winnow.query.engine.LowerBounds.OPEN;
+import static winnow.query.engine.LowerBounds.call;
+import static winnow.query.engine.LowerBounds.uncast;
+
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import winnow.base.row.Batch;
-import winnow.base.row.Batches;
-import winnow.base.row.Kind;
-import winnow.base.row.LongColumn;
-import winnow.base.row.Type;
+import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.query.exec.Typing;
-import winnow.query.plan.Datum;
+import winnow.query.engine.LowerBounds.All;
+import winnow.query.engine.LowerBounds.Any;
+import winnow.query.engine.LowerBounds.Bound;
+import winnow.query.engine.LowerBounds.Deferred;
+import winnow.query.engine.LowerBounds.Leaf;
+import winnow.query.engine.LowerBounds.Least;
+import winnow.query.engine.LowerBounds.Start;
+import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
-import winnow.query.plan.SortKey;
 import winnow.query.read.ExpiredRows;
 
 /**
@@ -25,56 +32,32 @@ import winnow.query.read.ExpiredRows;
  * depend on how the plan is run.
  */
 final class Followers {
-  private static final String DATA_EXCEPTION = "22";
-
-  /** What a condition says about where its rows begin. */
-  private sealed interface Start {
-    Start OPEN = new All(List.of());
-
-    default Start map(Function<Bound, Start> change) {
-      return switch (this) {
-        case Bound bound -> change.apply(bound);
-        case All all -> new All(all.terms.stream().map(term -> term.map(change)).toList());
-        case Any any -> new Any(any.terms.stream().map(term -> term.map(change)).toList());
-      };
-    }
-  }
-
-  private record All(List<Start> terms) implements Start {}
-
-  private record Any(List<Start> terms) implements Start {}
-
-  /**
-   * {@code value >= position}, or {@code >} if it is strict.
-   *
-   * @param source the other side of a join, if the position reads that and not the value's rows
-   */
-  private record Bound(Expr value, Expr position, boolean strict, @Nullable Plan source)
-      implements Start {}
+  /** Each of many nested views that read a column twice doubles the bounds on it. */
+  private static final int MOST_ADDED_BOUNDS = 20_000;
 
   private final Query query;
+  private final StartPositions positions;
+  private int addedBounds;
 
   private Followers(Query query) {
     this.query = query;
+    this.positions = new StartPositions(query);
   }
 
   /** Takes a planner's plan. */
   static void requireStartsKept(Query query, Plan plan) {
     if (!query.state().catalog().objects().lifetimes().isEmpty()) {
       Followers followers = new Followers(query);
-      if (Plans.has(plan, each -> each instanceof Plan.Scan scan && followers.floorOf(scan) > 0)) {
-        followers.check(query.bound(plan), Start.OPEN);
+      if (Plans.has(
+          plan, each -> each instanceof Plan.Scan scan && followers.positions.floorOf(scan) > 0)) {
+        followers.check(followers.withArguments(plan), OPEN);
       }
     }
   }
 
-  /** 0 for a scan that can have no bound below a floor. */
-  private long floorOf(Plan.Scan scan) {
-    return scan.mode() != Plan.Mode.KEYS
-            && scan.columns().contains(Plan.Scan.SEQ)
-            && query.floorOf(scan).isWholeAt(query.watermark())
-        ? query.floorOf(scan).at(query.watermark())
-        : 0;
+  /** Binding it would also rewrite aggregates with DISTINCT, and hide their conditions. */
+  private Plan withArguments(Plan plan) {
+    return plan.map(this::withArguments, query.execution()::foldIfSafe);
   }
 
   private void check(Plan plan, Start above) {
@@ -85,185 +68,123 @@ final class Followers {
           case Plan.Join join -> join.residual();
           default -> Expr.Literal.TRUE;
         };
-    Start start = new All(List.of(above, startOf(condition, true)));
-    if (plan instanceof Plan.Scan scan && floorOf(scan) > 0) {
+    Start start = new All(List.of(above, LowerBounds.of(condition, true)));
+    if (plan instanceof Plan.Scan scan && positions.floorOf(scan) > 0) {
       long first = firstSeq(start, scan);
       if (isExpired(first, scan)) {
-        throw ExpiredRows.missedByFollower(scan.table(), first, floorOf(scan));
+        throw ExpiredRows.missedByFollower(scan.table(), first, positions.floorOf(scan));
       }
     }
     List<Plan> inputs = plan.children();
     for (int i = 0; i < inputs.size(); i++) {
       int side = i;
-      check(inputs.get(side), start.map(bound -> beneath(plan, side, bound)));
+      Start carried = start.map(leaf -> counted(leafBeneath(plan, side, leaf)));
+      check(inputs.get(side), new All(List.of(carried, ofTotals(plan))));
     }
   }
 
-  private static Start startOf(Expr condition, boolean holds) {
-    if (condition instanceof Expr.Case choice) {
-      List<Start> ways = new ArrayList<>(List.of(startOf(choice.otherwise(), holds)));
-      for (int i = 0; i < choice.results().size(); i++) {
-        Expr result = choice.results().get(i);
-        boolean passes = result.equals(holds ? Expr.Literal.TRUE : Expr.Literal.FALSE);
-        ways.add(
-            result instanceof Expr.Literal
-                ? startOf(choice.conditions().get(i), passes)
-                : startOf(result, holds));
-      }
-      return new Any(ways);
+  /** The bounds within an operator's aggregates, which read its input's columns. */
+  private static Start ofTotals(Plan plan) {
+    List<Start> each =
+        switch (plan) {
+          case Plan.Aggregate groups ->
+              groups.calls().stream()
+                  .map(call -> ofTotal(call.filter(), call.arguments()))
+                  .toList();
+          case Plan.Window window ->
+              window.calls().stream()
+                  .map(call -> ofTotal(call.filter(), call.arguments()))
+                  .toList();
+          default -> List.of();
+        };
+    return besideAllRows(new Any(each));
+  }
+
+  /** A bound that leaves earlier rows in the result can be refused, but excuses no lower one. */
+  private static Start besideAllRows(Start start) {
+    return new Any(List.of(start, OPEN));
+  }
+
+  private static Start ofTotal(Expr filter, List<Expr> arguments) {
+    Start addend = arguments.isEmpty() ? OPEN : LowerBounds.ofAddend(arguments.getFirst());
+    return new All(List.of(LowerBounds.of(filter, true), addend));
+  }
+
+  private Start counted(Start ofOneLeaf) {
+    addedBounds += Math.max(0, ofOneLeaf.leaves() - 1);
+    if (addedBounds > MOST_ADDED_BOUNDS) {
+      throw new WinnowException(
+          SqlState.TOO_COMPLEX,
+          "the statement is too complex to tell whether it asks for expired rows by _seq");
     }
-    if (!(condition instanceof Expr.Call(String function, List<Expr> operands, _, _))) {
-      return Start.OPEN;
-    }
-    return switch (function) {
-      case "not" -> startOf(operands.getFirst(), !holds);
-      case "and", "or", "coalesce" -> {
-        List<Start> terms = operands.stream().map(term -> startOf(term, holds)).toList();
-        yield function.equals(holds ? "and" : "or") ? new All(terms) : new Any(terms);
+    return ofOneLeaf;
+  }
+
+  private Start leafBeneath(Plan plan, int side, Leaf leaf) {
+    return switch (leaf) {
+      case Bound bound -> boundBeneath(plan, side, bound);
+      case Deferred(Expr.Ref column, Function<Expr, Start> reading) -> {
+        Expr made = beneath(plan, side, column);
+        yield made == null ? OPEN : reading.apply(made);
       }
-      case "<", "<=", ">", ">=" -> {
-        List<Expr> falling = function.startsWith(">") == holds ? operands : operands.reversed();
-        yield new Bound(
-            falling.getFirst(), falling.getLast(), function.endsWith("=") != holds, null);
-      }
-      default -> Start.OPEN;
     };
   }
 
-  private static Start beneath(Plan plan, int side, Bound bound) {
-    Expr value = uncast(bound.value) instanceof Expr.Ref ref ? beneath(plan, side, ref) : null;
+  private Start boundBeneath(Plan plan, int side, Bound bound) {
+    Expr value =
+        uncast(bound.value()) instanceof Expr.Ref ref ? valueBeneath(plan, side, ref) : null;
     if (value == null) {
-      return Start.OPEN;
+      return OPEN;
     }
-    Expr position = bound.source == null ? beneath(plan, side, bound.position) : bound.position;
-    if (position != null) {
-      return new Bound(value, position, bound.strict, bound.source);
-    }
-    position = plan instanceof Plan.Join ? beneath(plan, 1 - side, bound.position) : null;
-    return position == null
-        ? Start.OPEN
-        : new Bound(value, position, bound.strict, plan.children().get(1 - side));
-  }
-
-  /** An expression over an operator's columns as one over an input's, or null if it is none. */
-  private static @Nullable Expr beneath(Plan plan, int side, Expr expr) {
-    int end = expr.columns().length();
-    if (end == 0) {
-      return expr;
-    }
-    List<Type> input = plan.children().get(side).types();
-    return switch (plan) {
-      case Plan.Project project -> project.beneath(expr);
-      case Plan.Aggregate groups ->
-          end <= groups.keys().size()
-              ? new Plan.Project(groups.input(), groups.keys()).beneath(expr)
-              : null;
-      case Plan.Join join when side == 1 -> {
-        int first = join.left().types().size();
-        yield expr.columns().nextSetBit(0) >= first
-            ? expr.substitute(at -> new Expr.Ref(at - first, input.get(at - first)))
-            : null;
-      }
-      default -> end <= input.size() ? expr : null;
-    };
-  }
-
-  private static Expr uncast(Expr expr) {
-    return expr instanceof Expr.Cast cast && isNumber(cast) ? uncast(cast.operand()) : expr;
-  }
-
-  private static boolean isNumber(Expr expr) {
-    Kind kind = expr.type().kind();
-    return kind.isInteger() || kind.isFloat() || kind == Kind.NUMERIC;
-  }
-
-  private static boolean readsRowNumber(Plan plan, Expr expr) {
-    if (!(expr instanceof Expr.Ref ref)) {
-      return expr.operands().stream().anyMatch(operand -> readsRowNumber(plan, operand));
-    }
-    if (plan instanceof Plan.Scan scan) {
-      return isColumn(ref, scan, Plan.Scan.SEQ) || isColumn(ref, scan, Plan.Scan.WINNER_SEQ);
-    }
-    List<Plan> inputs = plan.children();
-    for (int side = 0; side < inputs.size(); side++) {
-      Expr below = beneath(plan, side, ref);
-      if (below != null && readsRowNumber(inputs.get(side), below)) {
-        return true;
+    Plan source = bound.source();
+    Expr position = source == null ? beneath(plan, side, bound.position()) : bound.position();
+    if (position == null && plan instanceof Plan.Join join) {
+      position = beneath(join, 1 - side, bound.position());
+      if (position != null) {
+        source = join.children().get(1 - side);
+      } else if (readsRowNumber(join.children().get(side), value)) {
+        position = positions.withOtherSideAsConstants(join, side, bound.position());
       }
     }
-    return false;
+    if (position == null) {
+      return OPEN;
+    }
+    Start start = new Bound(value, position, bound.strict(), source).solved();
+    boolean isOfGroup = beneath(plan, side, uncast(bound.value())) == null;
+    return isOfGroup ? besideAllRows(start) : start;
   }
 
-  private static boolean isColumn(Expr expr, Plan.Scan scan, int column) {
-    return uncast(expr) instanceof Expr.Ref ref && scan.columns().get(ref.index()) == column;
+  /** {@code HAVING max(_seq) >= n} asks for the groups that have rows from n on. */
+  private static @Nullable Expr valueBeneath(Plan plan, int side, Expr.Ref value) {
+    if (plan instanceof Plan.Aggregate(_, List<Expr> keys, List<AggregateCall> calls, _)
+        && !keys.isEmpty()
+        && value.index() >= keys.size()) {
+      AggregateCall call = calls.get(value.index() - keys.size());
+      return call.function().equals("max") ? call.arguments().getFirst() : null;
+    }
+    return beneath(plan, side, value);
   }
 
   private boolean isExpired(long firstSeq, Plan.Scan scan) {
-    return firstSeq > 0 && firstSeq < floorOf(scan);
+    return firstSeq > 0 && firstSeq < positions.floorOf(scan);
   }
 
   /** Of several alternatives, an expired one counts. It is 0 where there is no bound. */
   private long firstSeq(Start start, Plan.Scan scan) {
     return switch (start) {
-      case Bound bound -> isColumn(bound.value, scan, Plan.Scan.SEQ) ? firstSeq(bound) : 0;
-      case All all -> all.terms.stream().mapToLong(term -> firstSeq(term, scan)).max().orElse(0);
+      case Bound bound ->
+          isColumn(bound.value(), scan, Plan.Scan.SEQ) ? positions.firstSeq(bound) : 0;
+      case Deferred _ -> 0;
+      case All all -> all.terms().stream().mapToLong(term -> firstSeq(term, scan)).max().orElse(0);
+      case Least least ->
+          least.terms().stream().mapToLong(term -> firstSeq(term, scan)).min().orElse(0);
       case Any any -> {
-        List<Long> each = any.terms.stream().map(term -> firstSeq(term, scan)).sorted().toList();
-        yield each.stream().filter(seq -> isExpired(seq, scan)).findFirst().orElse(each.getFirst());
+        List<Long> each = any.terms().stream().map(term -> firstSeq(term, scan)).sorted().toList();
+        yield each.stream()
+            .filter(seq -> isExpired(seq, scan))
+            .findFirst()
+            .orElse(each.isEmpty() ? 0 : each.getFirst());
       }
     };
-  }
-
-  /** The least start above 0 that a bound's positions give. */
-  private long firstSeq(Bound bound) {
-    Plan source = bound.source;
-    // Comparing the numbers of two rows asks which came first, and follows nothing.
-    boolean isPosition =
-        source == null
-            ? bound.position.columns().isEmpty()
-            : !readsRowNumber(source, bound.position) && canRunAlone(source);
-    if (!isPosition || !isNumber(bound.position) || Typing.isVolatile(bound.position)) {
-      return 0;
-    }
-    Expr first = query.execution().foldIfSafe(startAt(bound));
-    if (source == null) {
-      return first instanceof Expr.Literal(Datum.Word(long seq), _) ? seq : 0;
-    }
-    Expr seq = new Expr.Ref(0, Type.INT8);
-    Plan starts =
-        new Plan.Filter(new Plan.Project(source, List.of(first)), call(">", seq, number(0)));
-    Plan least =
-        new Plan.Limit(new Plan.Sort(starts, List.of(SortKey.ascending(seq))), number(1), null);
-    try (Batches rows = query.run(new PlanSplitter(query, true).split(least))) {
-      Batch row = rows.next();
-      return row == null ? 0 : ((LongColumn) row.column(0)).values()[0];
-    } catch (WinnowException failure) {
-      // The statement may guard the position, as against a zero divisor. If not, it fails itself.
-      if (failure.state().code().startsWith(DATA_EXCEPTION)) {
-        return 0;
-      }
-      throw failure;
-    }
-  }
-
-  private static boolean canRunAlone(Plan source) {
-    return !Plans.has(source, Plan.Input.class::isInstance)
-        && !Plans.anyExpr(source, Typing::isVolatile);
-  }
-
-  /** The first sequence number that passes, as a bigint. A NULL position gives 0. */
-  private static Expr startAt(Bound bound) {
-    Expr exact = Typing.cast(bound.position, Type.FLOAT8);
-    Expr whole = bound.strict ? call("+", call("floor", exact), number(1)) : call("ceil", exact);
-    return Typing.cast(
-        call("least", call("greatest", whole, number(0)), number(1L << 62)), Type.INT8);
-  }
-
-  private static Expr call(String function, Expr... arguments) {
-    return Typing.call(function, List.of(arguments));
-  }
-
-  private static Expr number(long value) {
-    return Expr.Literal.of(value, Type.INT8);
   }
 }

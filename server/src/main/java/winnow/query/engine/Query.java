@@ -195,14 +195,15 @@ final class Query {
 
   /** Where a scan's rows of some keys are, at the query's watermark. */
   KeyLookup.Winners winners(Plan.Scan scan, BytesColumn keys) {
+    return ExpiredRows.hide(state(), watermark(), scan.table().id(), winnersEver(scan, keys));
+  }
+
+  /** The same with those that have expired. */
+  KeyLookup.Winners winnersEver(Plan.Scan scan, BytesColumn keys) {
     long table = scan.table().id();
     Sought sought = scan.mode() == Plan.Mode.LATEST ? Sought.LATEST : Sought.WINNER;
     ReadPlan.requireReadable(state(), watermark(), table);
-    return ExpiredRows.hide(
-        state(),
-        watermark(),
-        table,
-        WinnowException.await(shared.keys().find(state(), watermark(), table, keys, sought)));
+    return WinnowException.await(shared.keys().find(state(), watermark(), table, keys, sought));
   }
 
   /** What a fragment makes on the holders. It is closed with the query, if not before. */

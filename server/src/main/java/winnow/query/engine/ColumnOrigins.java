@@ -1,0 +1,58 @@
+package winnow.query.engine;
+
+import static winnow.query.engine.LowerBounds.uncast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Type;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+
+/** Traces an operator's columns to those of its inputs. */
+final class ColumnOrigins {
+  private ColumnOrigins() {}
+
+  /** An expression over an operator's columns as one over an input's, or null if it is none. */
+  static @Nullable Expr beneath(Plan plan, int side, Expr expr) {
+    int end = expr.columns().length();
+    if (end == 0) {
+      return expr;
+    }
+    List<Type> input = plan.children().get(side).types();
+    return switch (plan) {
+      case Plan.Project project -> project.beneath(expr);
+      case Plan.Aggregate groups ->
+          end <= groups.keys().size()
+              ? new Plan.Project(groups.input(), groups.keys()).beneath(expr)
+              : null;
+      case Plan.Join join when side == 1 -> {
+        int first = join.left().types().size();
+        yield expr.columns().nextSetBit(0) >= first
+            ? expr.substitute(at -> new Expr.Ref(at - first, input.get(at - first)))
+            : null;
+      }
+      default -> end <= input.size() ? expr : null;
+    };
+  }
+
+  static boolean readsRowNumber(Plan plan, Expr expr) {
+    if (!(expr instanceof Expr.Ref ref)) {
+      return expr.operands().stream().anyMatch(operand -> readsRowNumber(plan, operand));
+    }
+    if (plan instanceof Plan.Scan scan) {
+      return isColumn(ref, scan, Plan.Scan.SEQ) || isColumn(ref, scan, Plan.Scan.WINNER_SEQ);
+    }
+    List<Plan> inputs = plan.children();
+    for (int side = 0; side < inputs.size(); side++) {
+      Expr below = beneath(plan, side, ref);
+      if (below != null && readsRowNumber(inputs.get(side), below)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean isColumn(Expr expr, Plan.Scan scan, int column) {
+    return uncast(expr) instanceof Expr.Ref ref && scan.columns().get(ref.index()) == column;
+  }
+}

@@ -1,0 +1,190 @@
+package winnow.query.engine;
+
+import static winnow.query.engine.ColumnOrigins.isColumn;
+import static winnow.query.engine.ColumnOrigins.readsRowNumber;
+import static winnow.query.engine.LowerBounds.call;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.LongColumn;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.query.engine.LowerBounds.Bound;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Datum;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.plan.SortKey;
+import winnow.query.read.ExpiredRows;
+import winnow.verdict.shard.KeyLookup;
+
+/** Computes the positions of a query's bounds on {@code _seq}. That may run parts of its plan. */
+record StartPositions(Query query) {
+  private static final String DATA_EXCEPTION = "22";
+
+  /** 0 for a scan that can have no bound below a floor. */
+  long floorOf(Plan.Scan scan) {
+    return scan.mode() != Plan.Mode.KEYS
+            && scan.columns().contains(Plan.Scan.SEQ)
+            && query.floorOf(scan).isWholeAt(query.watermark())
+        ? query.floorOf(scan).at(query.watermark())
+        : 0;
+  }
+
+  /** The least start above 0 that a bound's positions give. */
+  long firstSeq(Bound bound) {
+    Plan source = bound.source();
+    // Comparing the numbers of many rows in pairs asks which came first, and follows nothing.
+    boolean isPosition =
+        source == null
+            ? bound.position().columns().isEmpty()
+            : (namesOneRow(source) || !readsRowNumber(source, bound.position()))
+                && canRunAlone(source);
+    if (!isPosition || Typing.isVolatile(bound.position())) {
+      return 0;
+    }
+    Expr first = query.execution().foldIfSafe(startAt(bound));
+    if (source == null) {
+      return first instanceof Expr.Literal(Datum.Word(long seq), _) ? seq : 0;
+    }
+    Expr seq = new Expr.Ref(0, Type.INT8);
+    Plan starts =
+        new Plan.Filter(new Plan.Project(source, List.of(first)), call(">", seq, number(0)));
+    Plan least =
+        new Plan.Limit(new Plan.Sort(starts, List.of(SortKey.ascending(seq))), number(1), null);
+    long found = firstNumber(least);
+    if (found == 0) {
+      Plans.scans(source).forEach(scan -> requirePositionKept(least, scan));
+    }
+    return found;
+  }
+
+  /** For a position that reads both sides. Null unless the other is a subquery's one row. */
+  @Nullable Expr withOtherSideAsConstants(Plan.Join join, int side, Expr position) {
+    Plan other = join.children().get(1 - side);
+    Batch row = isOneTotal(other) && canRunAlone(other) ? firstRow(other) : null;
+    if (row == null) {
+      return null;
+    }
+    List<Type> types = other.types();
+    List<Expr> columns = new ArrayList<>(Expr.refs(join.children().get(side).types()));
+    columns.addAll(
+        side == 0 ? columns.size() : 0,
+        IntStream.range(0, types.size())
+            .mapToObj(at -> Expr.Literal.of(row.column(at), 0, types.get(at)))
+            .toList());
+    return position.substitute(columns::get);
+  }
+
+  private static boolean isOneTotal(Plan plan) {
+    return plan instanceof Plan.Project project
+        ? isOneTotal(project.input())
+        : plan instanceof Plan.Aggregate total && total.keys().isEmpty();
+  }
+
+  /** Whether a plan picks its rows by one whole key, or by {@code LIMIT 1}. */
+  private static boolean namesOneRow(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan scan -> onlyKey(scan) != null;
+      case Plan.Join join ->
+          (isFoundByKey(join.left(), join, Plan.JoinKey::left) && namesOneRow(join.right()))
+              || (isFoundByKey(join.right(), join, Plan.JoinKey::right)
+                  && namesOneRow(join.left()));
+      case Plan.Limit limit -> number(1).equals(limit.count());
+      case Plan.Project _, Plan.Filter _, Plan.Shared _ -> namesOneRow(plan.children().getFirst());
+      default -> false;
+    };
+  }
+
+  private static boolean isFoundByKey(Plan side, Plan.Join join, Function<Plan.JoinKey, Expr> own) {
+    return join.kind() == Plan.JoinKind.INNER
+        && side instanceof Plan.Scan scan
+        && scan.key().stream()
+            .allMatch(
+                column ->
+                    join.keys().stream().anyMatch(key -> isColumn(own.apply(key), scan, column)));
+  }
+
+  /** A position that is an expired row's number would be NULL, and no row would pass it. */
+  private void requirePositionKept(Plan position, Plan.Scan scan) {
+    long floor = floorOf(scan);
+    if (floor == 0) {
+      return;
+    }
+    BytesColumn key = onlyKey(scan);
+    long seq = KeyLookup.ABSENT;
+    if (key != null) {
+      seq = query.winnersEver(scan, key).seqs()[0];
+    } else if (readsOnlyKeyAndNumber(scan)) {
+      long start = firstNumber(withExpiredWinners(position, scan));
+      seq = start > 0 ? Math.min(start, floor - 1) : seq;
+    }
+    if (seq != KeyLookup.ABSENT && seq < floor) {
+      throw ExpiredRows.missedByFollower(scan.table(), seq, floor);
+    }
+  }
+
+  private static boolean readsOnlyKeyAndNumber(Plan.Scan scan) {
+    return scan.mode() == Plan.Mode.WINNERS
+        && scan.columns().containsAll(scan.key())
+        && scan.columns().size() == scan.key().size() + 1;
+  }
+
+  private static Plan withExpiredWinners(Plan plan, Plan.Scan scan) {
+    if (!plan.equals(scan)) {
+      return plan.mapChildren(input -> withExpiredWinners(input, scan));
+    }
+    List<Integer> columns = new ArrayList<>(scan.columns());
+    Expr wins = call("not", new Expr.Ref(columns.size(), Type.BOOL));
+    columns.add(Plan.Scan.EXCLUDED);
+    Expr filter = Expr.and(List.of(scan.filter(), wins));
+    return new Plan.Project(
+        new Plan.Scan(scan.table(), Plan.Mode.KEYS, columns, filter), Expr.refs(scan.types()));
+  }
+
+  /** 0 if there is none. */
+  private long firstNumber(Plan plan) {
+    Batch row = firstRow(plan);
+    return row == null ? 0 : ((LongColumn) row.column(0)).values()[0];
+  }
+
+  private static @Nullable BytesColumn onlyKey(Plan.Scan scan) {
+    boolean hasLosers = scan.mode() == Plan.Mode.RAW || scan.mode() == Plan.Mode.KEYS;
+    BytesColumn keys = KeySearch.keysOf(hasLosers ? scan.inMode(Plan.Mode.WINNERS) : scan);
+    return keys != null && keys.size() == 1 ? keys : null;
+  }
+
+  private @Nullable Batch firstRow(Plan plan) {
+    try (Batches rows = query.run(new PlanSplitter(query, true).split(query.bound(plan)))) {
+      return rows.next();
+    } catch (WinnowException failure) {
+      // The statement may guard the position, as against a zero divisor. If not, it fails itself.
+      if (failure.state().code().startsWith(DATA_EXCEPTION)) {
+        return null;
+      }
+      throw failure;
+    }
+  }
+
+  private static boolean canRunAlone(Plan source) {
+    return !Plans.has(source, Plan.Input.class::isInstance)
+        && !Plans.anyExpr(source, Typing::isVolatile);
+  }
+
+  /** The first sequence number that passes, as a bigint. A NULL position gives 0. */
+  private static Expr startAt(Bound bound) {
+    Expr whole = bound.leastWhole();
+    return Typing.cast(
+        call("least", call("greatest", whole, number(0)), number(1L << 62)), Type.INT8);
+  }
+
+  private static Expr number(long value) {
+    return Expr.Literal.of(value, Type.INT8);
+  }
+}
