@@ -27,6 +27,14 @@ public final class Exchanges {
 
   private static final long ROWS_PER_BUCKET = 200_000;
 
+  /** A lone small node has smaller buckets, or those of long keys would spill a second time. */
+  private static final long POOL_BYTES_PER_ROW = 2048;
+
+  private static final long LEAST_BUCKET_ROWS = 10_000;
+
+  /** It has no room to gather blocks for many more. */
+  private static final int MAX_SMALL_BUCKETS = 32;
+
   /** Past this many, buckets grow instead, or the blocks that go into them would be tiny. */
   private static final int MANY_BUCKETS = 1024;
 
@@ -71,6 +79,10 @@ public final class Exchanges {
           Math.max(
               Math.min(rows / bucketRows, MANY_BUCKETS),
               Math.min(rows / MAX_ROWS_PER_BUCKET, MAX_BUCKETS));
+      if (nodes == 1 && !joinsByIntegers) {
+        long small = rows / Math.max(LEAST_BUCKET_ROWS, poolBytes / POOL_BYTES_PER_ROW);
+        wanted = Math.max(wanted, Math.min(small, MAX_SMALL_BUCKETS));
+      }
       return Math.toIntExact(Math.max(1, Math.ceilDiv(wanted, all)) * all);
     }
 

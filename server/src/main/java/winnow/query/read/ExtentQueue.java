@@ -11,12 +11,17 @@ import winnow.cluster.ledger.LedgerState;
  * For one thread at a time.
  */
 final class ExtentQueue implements AutoCloseable {
+  /** The extents that were begun stand for at most this many times their rows. */
+  private static final int MAX_FORECAST = 4;
+
   private final Holder.Shared shared;
   private final LedgerState state;
   private final ScanRequest request;
   private final Pipeline pipeline;
   private final List<ReadPiece> pieces;
   private final List<ExtentScan> started = new ArrayList<>();
+  private final long requestedRows;
+  private long startedRows;
 
   ExtentQueue(
       Holder.Shared shared,
@@ -29,6 +34,7 @@ final class ExtentQueue implements AutoCloseable {
     this.request = request;
     this.pipeline = pipeline;
     this.pieces = pieces;
+    requestedRows = request.rows();
   }
 
   /** The extent that a worker goes on with, which may be its current one; null if none is left. */
@@ -50,6 +56,7 @@ final class ExtentQueue implements AutoCloseable {
     ReadPiece piece = pieces.get(started.size());
     boolean first = started.isEmpty() || started.getLast().piece().extent() != piece.extent();
     started.add(new ExtentScan(shared, state, request, pipeline, piece, first));
+    startedRows += piece.rows();
     return started.getLast();
   }
 
@@ -67,13 +74,19 @@ final class ExtentQueue implements AutoCloseable {
     return started.size() < pieces.size() || longest() != null;
   }
 
-  /** How many rows of the extents that were begun may be wanted. */
+  /**
+   * How many rows may be wanted. Where it can, this takes the next extents to be like those begun,
+   * or a scan of small segments would be half over before all its workers had joined.
+   */
   long likelyRows() {
     long rows = 0;
     for (ExtentScan extent : started) {
       rows += extent.likelyRows();
     }
-    return rows;
+    return pipeline.startsWorkersEarly() && startedRows > 0
+        ? (long)
+            ((double) rows * Math.min(MAX_FORECAST, (double) requestedRows / (double) startedRows))
+        : rows;
   }
 
   @Override

@@ -143,6 +143,11 @@ final class Pipeline {
     return fragment.sketch() == null ? 4 : 12;
   }
 
+  /** A LIMIT may never reach the later extents, and a worker's sketch is too dear for a guess. */
+  boolean startsWorkersEarly() {
+    return fragment.sketch() == null && !(plan instanceof Plan.Limit);
+  }
+
   long bytesPerWorker() {
     // Its common groups, and as much again for its last batch and the growth of its arrays.
     long groups = plan instanceof Plan.Aggregate && joinsWideRows() ? 2L * COMMON_BYTES : 0;

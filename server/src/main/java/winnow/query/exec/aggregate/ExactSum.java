@@ -61,10 +61,28 @@ final class ExactSum implements Accumulator {
     }
   }
 
+  /**
+   * Reads four groups ahead, since a load may wait until the places of earlier stores are known.
+   */
   private void addUnchecked(long[] values, int[] groups, int count) {
     long[] totals = sums;
     boolean[] marks = seen;
-    for (int i = 0; i < count; i++) {
+    int fours = count & ~3;
+    for (int i = 0; i < fours; i += 4) {
+      int first = groups[i];
+      int second = groups[i + 1];
+      int third = groups[i + 2];
+      int fourth = groups[i + 3];
+      totals[first] += values[i];
+      totals[second] += values[i + 1];
+      totals[third] += values[i + 2];
+      totals[fourth] += values[i + 3];
+      marks[first] = true;
+      marks[second] = true;
+      marks[third] = true;
+      marks[fourth] = true;
+    }
+    for (int i = fours; i < count; i++) {
       totals[groups[i]] += values[i];
       marks[groups[i]] = true;
     }

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
+import winnow.base.row.DictColumn;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.rows.segment.Words;
@@ -90,10 +91,9 @@ final class InlineKey implements KeyForm {
 
   @Override
   public Column read(KeyWords words, int from, int to) {
-    BytesColumn inline = readWords(words.tuples, from, to);
     boolean[] flags = words.flags(key, from, to);
     if (flags == null) {
-      return inline;
+      return readWords(words.tuples, from, to);
     }
     Column interned =
         outsiders.column(
@@ -101,6 +101,10 @@ final class InlineKey implements KeyForm {
                 .filter(id -> flags[id - from])
                 .map(id -> (int) words.tuples.word(id, positions[0]))
                 .toArray());
+    if (interned.size() == flags.length) {
+      return DictColumn.plain(interned);
+    }
+    BytesColumn inline = readWords(words.tuples, from, to);
     ColumnBuilder all = new ColumnBuilder(Type.Form.BYTES, flags.length);
     for (int i = 0, taken = 0; i < flags.length; i++) {
       all.add(flags[i] ? interned : inline, flags[i] ? taken++ : i);
