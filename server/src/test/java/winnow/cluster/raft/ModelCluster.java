@@ -14,6 +14,7 @@ import winnow.cluster.raft.ModelMachine.Answer;
 import winnow.cluster.raft.ModelMachine.Entry;
 import winnow.cluster.raft.ModelMachine.Note;
 import winnow.cluster.raft.ModelMachine.Role;
+import winnow.cluster.raft.ModelMachine.Snapshot;
 
 /**
  * One moment of a small Raft cluster whose restarts are decided by the real {@link Survey}.
@@ -23,13 +24,16 @@ import winnow.cluster.raft.ModelMachine.Role;
  * processes that have died. And a dead leader's last append may arrive at any time.
  */
 final class ModelCluster implements Cloneable {
-  /** A part of the rule to leave out. */
+  /** A part of the rule, or a premise of it, to leave out. */
   enum Flaw {
     NONE,
     NOBODY_VOUCHES,
     TERM_NOT_NOTED,
     END_NOT_NOTED,
-    LEADER_TELLS_NO_INCARNATIONS
+    LEADER_TELLS_NO_INCARNATIONS,
+    NO_WITNESSES,
+    WITNESSES_NOT_TOLD,
+    SNAPSHOT_ON_TWO_MACHINES
   }
 
   /**
@@ -41,6 +45,9 @@ final class ModelCluster implements Cloneable {
    * @param firstCandidate the members from this one on may stand
    * @param terms the last term
    * @param entries the longest log to which a leader adds a client's entry
+   * @param saved the machines of the members up to this one may be saved with their memory, and
+   *     resumed. Any log may then be emptied too. With 0, notes need no witnesses, which allows
+   *     more histories.
    */
   record Scenario(
       List<Voters> voters,
@@ -50,9 +57,28 @@ final class ModelCluster implements Cloneable {
       int starts,
       int terms,
       int entries,
-      Flaw flaw) {
+      Flaw flaw,
+      int saved) {
+    Scenario(
+        List<Voters> voters,
+        int mortals,
+        int movers,
+        int firstCandidate,
+        int starts,
+        int terms,
+        int entries,
+        Flaw flaw) {
+      this(voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, 0);
+    }
+
+    Scenario saving(int members) {
+      return new Scenario(
+          voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, members);
+    }
+
     Scenario with(Flaw other) {
-      return new Scenario(voters, mortals, movers, firstCandidate, starts, terms, entries, other);
+      return new Scenario(
+          voters, mortals, movers, firstCandidate, starts, terms, entries, other, saved);
     }
   }
 
@@ -62,6 +88,9 @@ final class ModelCluster implements Cloneable {
     LOSES_ITS_LAST_ENTRY,
     LOSES_ITS_TERM,
     LOSES_ITS_INCARNATIONS,
+    LOSES_ITS_LOG,
+    IS_SAVED,
+    IS_RESUMED,
     STARTS,
     FINDS_ITS_FLOOR,
     TRUSTS_ITS_NOTE,
@@ -70,6 +99,9 @@ final class ModelCluster implements Cloneable {
     ADDS_AN_ENTRY,
     CHANGES_THE_VOTERS,
     STARTS_WITH_THE_FOLDER_OF,
+    STARTS_WITH_THE_SNAPSHOT_OF,
+    PRESUMES_THE_LEAD_OF,
+    SUSPECTS,
     HEARS,
     GETS_THE_VOTE_OF,
     APPENDS_TO,
@@ -149,7 +181,8 @@ final class ModelCluster implements Cloneable {
   }
 
   private boolean may(ModelMachine it, Deed deed) {
-    boolean down = it.role == Role.DOWN && !it.log.isEmpty() && starts < scenario.starts();
+    boolean hasFolder = !it.log.isEmpty() || !it.leftBehind;
+    boolean down = it.role == Role.DOWN && hasFolder && starts < scenario.starts();
     boolean restorable = down && mayBeRestored(it);
     return switch (deed) {
       case DIES ->
@@ -160,6 +193,9 @@ final class ModelCluster implements Cloneable {
       case LOSES_ITS_LAST_ENTRY -> restorable && it.log.size() > 1;
       case LOSES_ITS_TERM -> restorable && it.term > it.end().term();
       case LOSES_ITS_INCARNATIONS -> restorable && !it.known.isEmpty();
+      case LOSES_ITS_LOG -> restorable && scenario.saved() > 0 && !it.log.isEmpty();
+      case IS_SAVED -> down && it.note != null && mayBeSaved(it);
+      case IS_RESUMED -> restorable && it.saved != null && !it.saved.equals(snapshotOf(it));
       case STARTS -> it.leftBehind ? restorable : down;
       case FINDS_ITS_FLOOR -> it.role == Role.SURVEYING && survey(it).floor(-1, false).isPresent();
       case TRUSTS_ITS_NOTE -> it.role == Role.SURVEYING && it.noted && isVouchedFor(it);
@@ -188,6 +224,13 @@ final class ModelCluster implements Cloneable {
               && !other.leftBehind
               && starts < scenario.starts()
               && (other.role == Role.DOWN || mayBeRestored(it));
+      case STARTS_WITH_THE_SNAPSHOT_OF ->
+          scenario.flaw() == Flaw.SNAPSHOT_ON_TWO_MACHINES
+              && other.saved != null
+              && mayBeRestored(it)
+              && may(it, Deed.STARTS_WITH_THE_FOLDER_OF, other);
+      case PRESUMES_THE_LEAD_OF -> it.presumedLeader == 0 && mayName(it, other);
+      case SUSPECTS -> it.suspect == 0 && mayName(it, other);
       case HEARS ->
           it.role == Role.SURVEYING && other.role != Role.DOWN && it.member != other.member;
       case GETS_THE_VOTE_OF ->
@@ -201,6 +244,19 @@ final class ModelCluster implements Cloneable {
           it.role == Role.LEADER && heeds(other, it) && votersOf(it).all().contains(other.member);
       default -> false;
     };
+  }
+
+  /** A snapshot shows nothing unless its node starts both before and after it is resumed. */
+  private boolean mayBeSaved(ModelMachine it) {
+    return it.member <= scenario.saved() && it.saved == null && starts + 2 <= scenario.starts();
+  }
+
+  private boolean mayName(ModelMachine it, ModelMachine other) {
+    return it.isCurrent() && mayBeSaved(it) && it.member != other.member && !other.leftBehind;
+  }
+
+  private static Snapshot snapshotOf(ModelMachine it) {
+    return new Snapshot(it.term, it.log, it.known, it.note);
   }
 
   /** A process that dies for good shows nothing that an idle one does not. */
@@ -239,7 +295,21 @@ final class ModelCluster implements Cloneable {
   }
 
   private boolean isVouchedFor(ModelMachine it) {
-    return scenario.flaw() == Flaw.NOBODY_VOUCHES || survey(it).confirmsNote(-1);
+    Survey survey = survey(it);
+    return scenario.flaw() == Flaw.NOBODY_VOUCHES
+        || (survey.confirmsNote(-1) && (!needsWitnesses() || survey.hasHeard(it.note.witnesses())));
+  }
+
+  private boolean needsWitnesses() {
+    return scenario.saved() > 0 && scenario.flaw() != Flaw.NO_WITNESSES;
+  }
+
+  private Witnesses witnessesOf(ModelMachine it) {
+    Witnesses named = it.note == null ? Witnesses.NONE : it.note.witnesses();
+    return needsWitnesses()
+        ? named.renewed(
+            votersOf(it), it.member, id -> id == it.presumedLeader, id -> id != it.suspect)
+        : named;
   }
 
   ModelCluster after(Step step) {
@@ -262,6 +332,15 @@ final class ModelCluster implements Cloneable {
       case LOSES_ITS_LAST_ENTRY -> restored(it).log = it.log.subList(0, it.log.size() - 1);
       case LOSES_ITS_TERM -> restored(it).term--;
       case LOSES_ITS_INCARNATIONS -> restored(it).known = Map.of();
+      case LOSES_ITS_LOG -> restored(it).resume(new Snapshot(0, List.of(), Map.of(), it.note));
+      case IS_SAVED -> it.saved = snapshotOf(it);
+      case IS_RESUMED -> restored(it).resume(it.saved);
+      case STARTS_WITH_THE_SNAPSHOT_OF -> {
+        restored(it).resume(other.saved);
+        start(it);
+      }
+      case PRESUMES_THE_LEAD_OF -> it.presumedLeader = other.member;
+      case SUSPECTS -> it.suspect = other.member;
       case STARTS -> start(it.leftBehind ? restored(it) : it);
       case STARTS_WITH_THE_FOLDER_OF -> move(other.role == Role.DOWN ? other : restored(other), it);
       case HEARS -> hear(it, other);
@@ -357,14 +436,21 @@ final class ModelCluster implements Cloneable {
     it.answers = with(it.answers, other.member, answer);
   }
 
-  private static void run(ModelMachine it, Floor floor) {
-    it.follow((int) floor.term());
-    it.floor = floor.end();
+  private void run(ModelMachine it, Floor floor) {
+    boolean succeeds = it.noted && !it.telling;
     it.answers = Map.of();
-    it.own += it.noted ? 1 : 0;
-    it.noted = false;
+    it.own += succeeds ? 1 : 0;
     it.learn(it.member, it.own);
-    it.note = null;
+    it.telling =
+        succeeds
+            && !it.note.witnesses().equals(Witnesses.NONE)
+            && scenario.flaw() != Flaw.WITNESSES_NOT_TOLD;
+    if (!it.telling) {
+      it.follow((int) floor.term());
+      it.floor = floor.end();
+      it.noted = false;
+      it.note = null;
+    }
   }
 
   /** False if it has shown the one that is called to be outranked. */
@@ -437,10 +523,10 @@ final class ModelCluster implements Cloneable {
     } else if (it.isCurrent()) {
       it.floor = LogEnd.EMPTY;
       int term = flaw == Flaw.TERM_NOT_NOTED ? 0 : it.term;
-      it.note =
-          new Note(it.own, it.known, term, flaw == Flaw.END_NOT_NOTED ? LogEnd.EMPTY : it.end());
+      LogEnd end = flaw == Flaw.END_NOT_NOTED ? LogEnd.EMPTY : it.end();
+      it.note = new Note(it.own, it.known, term, end, witnessesOf(it));
     } else if (it.noted) {
-      it.note = new Note(it.own, it.known, it.note.term(), it.note.end());
+      it.note = new Note(it.own, it.known, it.note.term(), it.note.end(), it.note.witnesses());
     }
   }
 

@@ -20,7 +20,10 @@ final class ModelMachine implements Cloneable {
   /** The voters are given as a position in the scenario's list. */
   record Entry(int term, int voters) {}
 
-  record Note(int own, Map<Integer, Integer> known, int term, LogEnd end) {}
+  record Note(int own, Map<Integer, Integer> known, int term, LogEnd end, Witnesses witnesses) {}
+
+  /** Of a machine's disk and memory, while its node was stopped. */
+  record Snapshot(int term, List<Entry> log, Map<Integer, Integer> known, Note note) {}
 
   record Answer(LogStatus status, boolean leads, int incarnation) {}
 
@@ -36,11 +39,20 @@ final class ModelMachine implements Cloneable {
   boolean leftBehind;
 
   Note note;
+  Snapshot saved;
 
   // The process.
   Role role = Role.DOWN;
   int own;
   boolean noted;
+
+  /** Whether it is in the second survey, which tells the witnesses that the note is used. */
+  boolean telling;
+
+  // Whom it takes for the leader and for dead as it names witnesses, rightly or not.
+  int presumedLeader;
+  int suspect;
+
   LogEnd floor = LogEnd.EMPTY;
   Map<Integer, Answer> answers = Map.of();
 
@@ -116,8 +128,18 @@ final class ModelMachine implements Cloneable {
     role = Role.DOWN;
     own = 0;
     noted = false;
+    telling = false;
+    presumedLeader = 0;
+    suspect = 0;
     floor = LogEnd.EMPTY;
     answers = Map.of();
+  }
+
+  void resume(Snapshot snapshot) {
+    term = snapshot.term();
+    log = snapshot.log();
+    known = snapshot.known();
+    note = snapshot.note();
   }
 
   static <V> Map<Integer, V> with(Map<Integer, V> map, int key, V value) {
@@ -137,6 +159,13 @@ final class ModelMachine implements Cloneable {
     put(out, floor.term(), floor.index());
     if (note != null) {
       put(out, note.own(), note.term(), note.end().term(), note.end().index());
+      note.witnesses().members().forEach(out::putInt);
+    }
+    put(out.putBoolean(telling), presumedLeader, suspect);
+    if (saved != null) {
+      ModelMachine resumed = new ModelMachine(member, name);
+      resumed.resume(saved);
+      resumed.describeTo(out, members);
     }
     for (int id = 1; id <= members; id++) {
       put(out, knownOf(id), backers.getOrDefault(id, -1));

@@ -23,6 +23,10 @@ final class ModelSearch {
       return new Visit(cluster.after(step), new Trail(trail, step));
     }
 
+    Optional<Step> find(String told) {
+      return cluster.steps().stream().filter(one -> cluster.describe(one).equals(told)).findAny();
+    }
+
     Optional<String> breach() {
       return cluster.breach().map(this::tell);
     }
@@ -35,6 +39,8 @@ final class ModelSearch {
       return String.join("; ", history);
     }
   }
+
+  private static final Splitter STEPS = Splitter.on(';').trimResults().omitEmptyStrings();
 
   private ModelSearch() {}
 
@@ -61,10 +67,8 @@ final class ModelSearch {
   /** The breach that the history ends in, or its first step that cannot be taken. */
   static Optional<String> replay(Scenario scenario, String history) {
     Visit now = new Visit(new ModelCluster(scenario), null);
-    for (String told : Splitter.on(';').trimResults().split(history)) {
-      ModelCluster cluster = now.cluster();
-      Optional<Step> step =
-          cluster.steps().stream().filter(one -> cluster.describe(one).equals(told)).findAny();
+    for (String told : STEPS.split(history)) {
+      Optional<Step> step = now.find(told);
       if (step.isEmpty()) {
         return Optional.of("impossible: " + told);
       }
@@ -74,14 +78,18 @@ final class ModelSearch {
   }
 
   /** Each history has its own odds for each kind of step, so that some are nearly all of a few. */
-  static Optional<String> random(Scenario scenario, int histories, int length) {
+  static Optional<String> random(Scenario scenario, String opening, int histories, int length) {
+    Visit opened = new Visit(new ModelCluster(scenario), null);
+    for (String told : STEPS.split(opening)) {
+      opened = opened.after(opened.find(told).orElseThrow());
+    }
     SplittableRandom random = new SplittableRandom(1);
     for (int history = 0; history < histories; history++) {
       Map<Deed, Double> odds = new EnumMap<>(Deed.class);
       for (Deed deed : Deed.values()) {
         odds.put(deed, Math.pow(0.03, random.nextDouble()));
       }
-      Visit now = new Visit(new ModelCluster(scenario), null);
+      Visit now = opened;
       List<Step> steps = now.cluster().steps();
       for (int taken = 0; taken < length && !steps.isEmpty(); ) {
         Step step = steps.get(random.nextInt(steps.size()));

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.cluster.raft.LogStatus.Trust;
 import winnow.cluster.raft.ModelCluster.Flaw;
 import winnow.cluster.raft.ModelCluster.Scenario;
@@ -28,7 +29,7 @@ import winnow.cluster.raft.ModelCluster.Scenario;
  * of its log in voter 2's memory, and counts as current if its next survey finds that note.
  *
  * <p>The short cut that it does take, a {@link RestartNote}, is tried on a {@link ModelCluster},
- * with terms, late messages, copies and changes of voters.
+ * with terms, late messages, copies, snapshots of memory and changes of voters.
  */
 class SurveyHistoriesTest {
   private enum Notes {
@@ -101,12 +102,16 @@ class SurveyHistoriesTest {
     private static final String ONE_MOVES =
         "1 dies; 1' starts with the folder of 1; 1' hears 2; 1' hears 3; 1' finds its floor;";
 
+    private static final Scenario ONE_IS_SAVED =
+        new Scenario(THREE, 1, 0, 1, 2, 2, 1, Flaw.NONE).saving(1);
+
     static Stream<Scenario> small() {
       return Stream.of(
           new Scenario(THREE, 3, 3, 1, 1, 2, 1, Flaw.NONE),
           new Scenario(THREE, 1, 1, 1, 2, 2, 1, Flaw.NONE),
           new Scenario(FIVE, 1, 0, 4, 1, 2, 1, Flaw.NONE),
-          new Scenario(FOUR_REPLACES_TWO, 1, 0, 4, 1, 2, 0, Flaw.NONE));
+          new Scenario(FOUR_REPLACES_TWO, 1, 0, 4, 1, 2, 0, Flaw.NONE),
+          ONE_IS_SAVED);
     }
 
     static Stream<Scenario> large() {
@@ -126,7 +131,14 @@ class SurveyHistoriesTest {
     @ParameterizedTest
     @MethodSource("large")
     void noRandomHistoryLosesAnEntry(Scenario scenario) {
-      assertThat(ModelSearch.random(scenario, 5000, 100)).isEmpty();
+      assertThat(ModelSearch.random(scenario, "", 5000, 100)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("large")
+    void noneDoesAfterAMachineWasSavedWithItsMemory(Scenario scenario) {
+      assertThat(ModelSearch.random(scenario.saving(2), "1 dies; 1 is saved; 1 starts", 2000, 100))
+          .isEmpty();
     }
 
     @ParameterizedTest
@@ -137,6 +149,29 @@ class SurveyHistoriesTest {
       assertThat(ModelSearch.all(scenario).orElseThrow())
           .contains("trusts its note")
           .endsWith(LOSS);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NO_WITNESSES", "WITNESSES_NOT_TOLD"})
+    void aNoteThatCouldBeUsedTwiceWouldBreakHistory(Flaw flaw) {
+      assertThat(ModelSearch.all(ONE_IS_SAVED.with(flaw)).orElseThrow())
+          .containsSubsequence("1 is saved", "1 is resumed", "1 trusts its note");
+    }
+
+    /** Both pass the first survey before the witness hears of either, and then look alike. */
+    @Test
+    void aSnapshotThatStartsOnTwoMachinesAtOnceLosesNoEntry() {
+      Optional<String> outcome =
+          ModelSearch.replay(
+              anythingAmong(THREE).saving(1).with(Flaw.SNAPSHOT_ON_TWO_MACHINES),
+              """
+              1 dies; 1 is saved; 1 starts; 1' starts with the snapshot of 1;
+              1 hears 2; 1' hears 2; 1 trusts its note; 1' trusts its note;
+              1 hears 2; 1' hears 2; 1 trusts its note; 1' trusts its note;
+              3 adds an entry; 3 appends to 1; 2 stands; 2 gets the vote of 1'; 2 wins
+              """);
+
+      KnownBug.shows(LOSS, () -> assertThat(outcome.orElse("")).isNotEqualTo(LOSS));
     }
 
     @Test
