@@ -20,6 +20,10 @@ public final class Incarnations {
   private final int self;
   private volatile Map<Integer, Incarnation> latest = Map.of();
   private volatile Incarnation own = Incarnation.NONE;
+
+  /** Whether {@code own} is still that of an ended process, under which nothing may be promised. */
+  private boolean borrowed;
+
   private Consumer<Map<Integer, Incarnation>> listener = _ -> {};
 
   public Incarnations(int self) {
@@ -48,7 +52,8 @@ public final class Incarnations {
    * that is too low is found out by the survey.
    */
   synchronized void claim(Host host) {
-    if (own.equals(Incarnation.NONE) || isOutranked()) {
+    if (own.equals(Incarnation.NONE) || borrowed || isOutranked()) {
+      borrowed = false;
       own =
           new Incarnation(
               Math.max(host.wallMillis(), of(self).rank() + 1), host.random().nextLong());
@@ -60,6 +65,7 @@ public final class Incarnations {
   synchronized boolean inherit(Incarnation ended) {
     boolean isLast = !of(self).outranks(ended);
     own = isLast ? ended : own;
+    borrowed |= isLast;
     return isLast;
   }
 
@@ -68,6 +74,7 @@ public final class Incarnations {
    * should a snapshot of the machine's memory bring it back.
    */
   synchronized void succeed() {
+    borrowed = false;
     own = own.next();
     learn(self, own);
   }

@@ -239,6 +239,10 @@ final class Surveyor {
     }
     incarnations.learn(claim.known());
     committed = Math.max(committed, claim.committed());
+    if (incarnations.own().outranks(claim.known().getOrDefault(roster.self(), Incarnation.NONE))) {
+      // It was restored after the introduction, and would not give an earlier process away.
+      return;
+    }
     if (survey == polled) {
       answeredUnder.put(member, claim.incarnation());
     }

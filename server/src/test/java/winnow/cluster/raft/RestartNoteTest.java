@@ -195,7 +195,7 @@ class RestartNoteTest {
     }
   }
 
-  private static void assertWaitsFor(TestNode absent, TestNode restarted, long version) {
+  static void assertWaitsFor(TestNode absent, TestNode restarted, long version) {
     restarted.start();
     await("a verdict", () -> restarted.serves() || restarted.giveUp().isNotable());
     assertThat(restarted.awaited()).containsExactly(Integer.toString(absent.id()));

@@ -1,0 +1,104 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cluster.raft.RestartNoteTest.assertWaitsFor;
+import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.awaitState;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A voter that has started from its restart note votes only once its witnesses can tell. */
+class UsedNoteTest {
+  @TempDir Path folder;
+
+  @Test
+  void aSnapshotWaitsIfItsNodeHasSinceDroppedItsLogAndBecomeAVoterAgain() {
+    try (var cluster = new TestCluster(folder, 3, 1, Map.of("ledger.voter_away_ms", "3000"))) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      TestNode witness = cluster.leader();
+      TestNode saved = cluster.others(witness).getFirst();
+      TestNode keeper = cluster.others(witness).getLast();
+      List<Integer> voters = cluster.nodes.stream().map(TestNode::id).sorted().toList();
+      TestNode spare = cluster.add("");
+      write(spare, 1);
+      saved.stop();
+      Runnable resume = saved.snapshotMachine();
+      awaitState(witness, state -> !state.cluster().voters().contains(saved.id()));
+      cluster.mute(saved.id(), LogClaim.Ask.class);
+      saved.start();
+      await("a dropped log", () -> saved.files("raft-meta.conf").isEmpty());
+      cluster.heal();
+      spare.stop();
+      awaitState(witness, state -> state.cluster().voters().equals(voters));
+      await("its vote", saved::hasWholeLog);
+
+      witness.setCutOff(true);
+      await("an heir", () -> saved.leads() || keeper.leads());
+      long version = write(keeper, 3);
+      List.of(saved, keeper).forEach(TestNode::powerOff);
+      resume.run();
+      witness.setCutOff(false);
+
+      assertWaitsFor(keeper, saved, version);
+    }
+  }
+
+  /** The voter stands still between telling the witness and asking it. */
+  @Test
+  void aWitnessThatWasRestoredAfterItWasToldDoesNotCount() {
+    try (var cluster = new TestCluster(folder, 5)) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      TestNode first = cluster.leader();
+      TestNode voter = cluster.others(first).getFirst();
+      TestNode second = cluster.others(first).getLast();
+      int self = voter.id();
+      int forgetful = second.id();
+      List<Integer> reached = List.of(self, first.id(), forgetful);
+      Incarnation noted = voter.ledger().server().incarnation();
+      voter.stop();
+      Path old = second.backUp();
+      ThreadLocal<Integer> addressee = new ThreadLocal<>();
+      AtomicBoolean told = new AtomicBoolean();
+      AtomicBoolean standsStill = new AtomicBoolean();
+      var restored = new CompletableFuture<Void>().orTimeout(2, TimeUnit.MINUTES);
+      cluster.cut(
+          (from, to) -> {
+            addressee.set(to);
+            return from == self && !reached.contains(to);
+          });
+      cluster.mute(
+          (from, message) -> {
+            boolean toSecond = from == self && addressee.get() == forgetful;
+            if (toSecond && told.get() && message instanceof LogClaim.Ask) {
+              standsStill.set(true);
+              restored.join();
+            }
+            return from == self
+                && message instanceof Surveyor.Introduce word
+                && word.incarnations().getOrDefault(self, noted).outranks(noted)
+                && (toSecond ? told.getAndSet(true) : !restored.isDone());
+          });
+      voter.start();
+      await("the question", standsStill::get);
+      second.powerOff();
+      second.restore(old);
+      second.start();
+      await("its vote", () -> second.serves() && second.isCurrent());
+      await("a link", () -> voter.reaches(second));
+      restored.complete(null);
+
+      await("a verdict", () -> voter.serves() || voter.giveUp().waitedMillis() > 8000);
+      assertThat(voter.serves()).isFalse();
+      cluster.heal();
+      assertThat(write(voter, 1)).isPositive();
+    }
+  }
+}
