@@ -42,6 +42,7 @@ final class Ballots {
   private long durableTerm = -1;
   private long electionTerm = -1;
   private volatile Map<Integer, Incarnation> knownAtElection;
+  private volatile Runnable onStanding = () -> {};
 
   Ballots(
       Host host,
@@ -93,7 +94,16 @@ final class Ballots {
     return incarnation;
   }
 
+  /** Runs whenever this voter is about to ask for a vote, other than a pre-vote. */
+  void onStanding(Runnable action) {
+    onStanding = action;
+  }
+
   void beforeAsking(RequestVoteRequestProto request) throws IOException {
+    if (!request.getPreVote()) {
+      // Also for a candidate that the screen stops.
+      onStanding.run();
+    }
     screen(request);
     if (!request.getPreVote()) {
       makeDurable(request.getCandidateTerm());

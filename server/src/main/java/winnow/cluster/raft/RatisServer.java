@@ -107,6 +107,7 @@ public final class RatisServer {
       server.close();
       throw failure;
     }
+    ballots.onStanding(() -> ForcedElection.limitToThisRound(division));
     shutdown = new RatisShutdown(division);
     LoggedVoters logged = new LoggedVoters(division, machine);
     VoteRequests votes = new VoteRequests(division, ballots, logged, this::end);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static winnow.cluster.raft.TestCluster.await;
 import static winnow.cluster.raft.TestCluster.write;
 
@@ -17,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
@@ -106,6 +108,35 @@ class LeadershipTest {
       await("a second offer", () -> callsBeforeOffers.size() > 1);
 
       assertThat(callsBeforeOffers.get(1)).isGreaterThanOrEqualTo(11);
+    }
+  }
+
+  /** Each new term would spend the vote that the only voter who can win needs. */
+  @Test
+  void anHeirThatCannotWinStandsOnlyOnceForAnOffer() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      TestNode heir = cluster.others(cluster.leader()).getFirst();
+      int id = heir.id();
+      List<RequestVoteRequestProto> requests = new CopyOnWriteArrayList<>();
+      cluster.mute(
+          (from, message) -> {
+            if (from == id
+                && message instanceof RaftCall call
+                && call.kind() == RaftCall.Kind.VOTE) {
+              requests.add(
+                  assertDoesNotThrow(() -> RequestVoteRequestProto.parseFrom(call.request())));
+            }
+            return true;
+          });
+      RatisServer server = heir.ledger().server();
+      long term = server.term();
+
+      server.stand();
+
+      await("several rounds", () -> requests.size() > 6);
+      assertThat(server.term()).isLessThanOrEqualTo(term + 1);
+      assertThat(requests.getLast().getPreVote()).isTrue();
     }
   }
 
