@@ -239,7 +239,8 @@ final class Surveyor {
     }
     incarnations.learn(claim.known());
     committed = Math.max(committed, claim.committed());
-    if (incarnations.own().outranks(claim.known().getOrDefault(roster.self(), Incarnation.NONE))) {
+    int self = roster.self();
+    if (incarnations.of(self).outranks(claim.known().getOrDefault(self, Incarnation.NONE))) {
       // It was restored after the introduction, and would not give an earlier process away.
       return;
     }

@@ -136,9 +136,17 @@ class SurveyHistoriesTest {
 
     @ParameterizedTest
     @MethodSource("large")
-    void noneDoesAfterAMachineWasSavedWithItsMemory(Scenario scenario) {
-      assertThat(ModelSearch.random(scenario.saving(2), "1 dies; 1 is saved; 1 starts", 2000, 100))
-          .isEmpty();
+    void noneDoesAfterASavedMachineHasUsedItsNote(Scenario scenario) {
+      String opening =
+          scenario.voters().equals(FIVE)
+              ? "1 dies; 1 is saved; 1 starts;"
+                  + "1 hears 2; 1 hears 5; 1 trusts its note;".repeat(2)
+                  + "5 adds an entry; 5 appends to 1; 5 appends to 2"
+              : "1 presumes the lead of 3; 1 dies; 1 is saved; 1 starts;"
+                  + "1 hears 3; 1 trusts its note;".repeat(2)
+                  + "3 adds an entry; 3 appends to 1";
+
+      assertThat(ModelSearch.random(scenario.saving(2), opening, 2000, 100)).isEmpty();
     }
 
     @ParameterizedTest

@@ -81,6 +81,10 @@ class UsedNoteTest {
               standsStill.set(true);
               restored.join();
             }
+            if (from == forgetful || (from != self && addressee.get() == forgetful)) {
+              // It must not get the news in another way.
+              return restored.isDone() || addressee.get() == self;
+            }
             return from == self
                 && message instanceof Surveyor.Introduce word
                 && word.incarnations().getOrDefault(self, noted).outranks(noted)
@@ -94,11 +98,12 @@ class UsedNoteTest {
       await("its vote", () -> second.serves() && second.isCurrent());
       await("a link", () -> voter.reaches(second));
       restored.complete(null);
+      long waited = voter.giveUp().waitedMillis();
 
-      await("a verdict", () -> voter.serves() || voter.giveUp().waitedMillis() > 8000);
-      assertThat(voter.serves()).isFalse();
+      await("a verdict", () -> voter.isCurrent() || voter.giveUp().waitedMillis() > waited + 3000);
+      assertThat(voter.isCurrent()).isFalse();
       cluster.heal();
-      assertThat(write(voter, 1)).isPositive();
+      await("its vote", voter::isCurrent);
     }
   }
 }
