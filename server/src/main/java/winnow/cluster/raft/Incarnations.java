@@ -42,6 +42,10 @@ public final class Incarnations {
     return latest;
   }
 
+  synchronized boolean isBorrowed() {
+    return borrowed;
+  }
+
   /** Whether another process may have used this member's vote since this one claimed it. */
   synchronized boolean isOutranked() {
     return of(self).outranks(own);

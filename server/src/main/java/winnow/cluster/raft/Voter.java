@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +64,7 @@ final class Voter {
   private final int self;
   private final RaftFolder folder;
   private final RestartNote note;
+  private final NoteHandover handover;
   private final Sink sink;
   private final Surveyor surveyor;
   private final PairWatch pairWatch;
@@ -82,9 +82,6 @@ final class Voter {
 
   /** The last entry that this process has promised to keep. Null until it has been current. */
   private @Nullable LogEnd promised;
-
-  /** Whether it surveys under the incarnation of the process whose note its files match. */
-  private boolean inherits;
 
   /** Of the running server. */
   private volatile Trust trust = Trust.INCOMPLETE;
@@ -109,6 +106,7 @@ final class Voter {
     this.sink = sink;
     loop = host.loop("ledger-voter");
     surveyor = new Surveyor(host, loop, roster, this::surveyed, this::outranked);
+    handover = new NoteHandover(host, roster, note);
     pairWatch = new PairWatch(host, loop, roster);
     acceptsDamage = acceptsDamage(host);
     Gauge.builder("winnow.ledger.current", () -> isCurrentOrNoVoter() ? 1 : 0)
@@ -352,10 +350,7 @@ final class Voter {
   private void nameWitnesses() {
     RatisServer running = server;
     if (running != null && trust == Trust.CURRENT) {
-      int leader = running.leader().orElse(self);
-      IntPredicate runs =
-          id -> !host.network().suspects(id) && (id == leader || roster.cluster().isUp(id));
-      note.name(note.witnesses().renewed(running.voters(), self, id -> id == leader, runs));
+      handover.nameWitnesses(running);
     }
   }
 
@@ -383,13 +378,13 @@ final class Voter {
   }
 
   private void survey(LogStatus own) {
-    Incarnation author = acceptsDamage ? null : note.authorIfMatching(own);
-    inherits = author != null && incarnations.inherit(author);
-    if (!inherits) {
+    if (!acceptsDamage && handover.begin(own)) {
+      surveyor.begin(own, note.witnesses());
+    } else {
       forgetPromises();
       incarnations.claim(host);
+      surveyor.begin(own, Witnesses.NONE);
     }
-    surveyor.begin(own, inherits ? note.witnesses() : Witnesses.NONE);
   }
 
   private void forgetPromises() {
@@ -409,15 +404,9 @@ final class Voter {
     if (server != null) {
       return;
     }
-    if (inherits) {
-      inherits = false;
-      note.passTo(incarnations.own().next());
-      incarnations.succeed();
-      if (!note.witnesses().equals(Witnesses.NONE)) {
-        // A second survey tells them that the note is used, before anything is promised.
-        surveyor.begin(own, note.witnesses());
-        return;
-      }
+    if (handover.finish()) {
+      surveyor.begin(own, note.witnesses());
+      return;
     }
     boolean behind = !own.end().reaches(floor.end());
     if (behind) {
