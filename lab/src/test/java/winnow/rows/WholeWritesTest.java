@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
 import winnow.base.row.Field;
@@ -108,6 +109,22 @@ class WholeWritesTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void thoseThatAreStoredKeepTheirOrderWhileMessagesGetLost(int seed) {
     assertThat(storedInOrderThroughFailovers(seed, 0.02)).isGreaterThan(600);
+  }
+
+  /** About one seed in 25 shows it. Which ones do changes with every message that is added. */
+  @Test
+  void noneIsRefusedWhileMessagesGetLost() {
+    KnownBug.shows(
+        "stored writes",
+        () -> {
+          for (int seed = 1; seed <= 500; seed++) {
+            tables.clear();
+            writers.clear();
+            assertThat(storedInOrderThroughFailovers(seed, 0.02))
+                .as("stored writes")
+                .isEqualTo(900);
+          }
+        });
   }
 
   /** Returns how many of 900 were stored. The others must have been refused, and left nothing. */
