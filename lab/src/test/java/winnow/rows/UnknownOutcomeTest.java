@@ -30,6 +30,7 @@ import winnow.rows.store.LocalStore;
 import winnow.sim.SimHost;
 import winnow.sim.SimNode;
 import winnow.sim.World;
+import winnow.verdict.round.InterceptedReports;
 import winnow.verdict.round.Reports;
 import winnow.verdict.round.Sequencer;
 
@@ -52,13 +53,15 @@ class UnknownOutcomeTest {
           LocalStore.start(host, ledger);
           Rig.judge(host, ledger, reports);
           Reports slow =
-              report -> {
-                if (losesReports[0]) {
-                  lateReports.add(() -> reports.submit(report));
-                } else {
-                  reports.submit(report);
-                }
-              };
+              new InterceptedReports(
+                  reports,
+                  report -> {
+                    if (losesReports[0]) {
+                      lateReports.add(() -> reports.submit(report));
+                    } else {
+                      reports.submit(report);
+                    }
+                  });
           writers.put(host, Writer.start(host, losingCloses(ledger, losesCloses), slow));
         });
     var unknown = write(3);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,11 @@ class SequencerTest {
           new Settings(Map.of("order.windowRows", "100", "order.paceMillis", "50")),
           (host, ledger) -> {
             reports.put(host.id(), Sequencer.start(host, ledger));
-            host.network().listen(Outvoted.class, Runnable::run, (_, _) -> outvoted.add(host.id()));
+            host.network()
+                .serve(
+                    Outvoted.class,
+                    Runnable::run,
+                    (_, _) -> CompletableFuture.completedFuture(outvoted.add(host.id())));
           });
   private final long table;
   private final long extent;

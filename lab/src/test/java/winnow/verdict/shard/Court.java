@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Settings;
 import winnow.base.row.BytesColumn;
@@ -25,6 +26,7 @@ import winnow.sim.SimNode;
 import winnow.sim.World;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.PackedKeys;
+import winnow.verdict.round.InterceptedReports;
 import winnow.verdict.round.Report;
 import winnow.verdict.round.Reports;
 import winnow.verdict.round.Sequencer;
@@ -44,6 +46,10 @@ final class Court {
 
   final World world;
   final SplittableRandom random;
+
+  /** Submits each verdict, once it has been checked. */
+  BiConsumer<Reports, Report.Verdict> courier = Reports::submit;
+
   private final RawRows raw = new RawRows();
   private final Map<Integer, KeyLookup> lookups = new HashMap<>();
   private final Map<Key, Win> winners = new HashMap<>();
@@ -74,10 +80,12 @@ final class Court {
             (host, ledger) -> {
               Reports reports = Sequencer.start(host, ledger);
               Reports checked =
-                  report -> {
-                    check((Report.Verdict) report);
-                    reports.submit(report);
-                  };
+                  new InterceptedReports(
+                      reports,
+                      report -> {
+                        check((Report.Verdict) report);
+                        courier.accept(reports, (Report.Verdict) report);
+                      });
               lookups.put(host.id(), Judging.start(host, ledger, raw.storeOf(host.id()), checked));
             });
     world.consensus().observe((_, state) -> observe(state));

@@ -177,7 +177,9 @@ class JudgingTest {
     String log =
         Court.indexFiles(victim).stream().filter(f -> f.endsWith(".log")).findFirst().get();
     byte[] before = victim.disk().mount().readAll(log);
-    court.world.member(1).host().network().send(2, new Outvoted(3, range.from(), range.to()));
+    var order = new Outvoted(3, range.from(), range.to());
+    assertThat(court.world.await(court.world.member(1).host().network().call(2, order, 1000)))
+        .isTrue();
     court.verifyEveryCopyJudges(table);
     byte[] after = victim.disk().mount().readAll(log);
     assertThat(Arrays.mismatch(before, after)).as("a new salt").isBetween(0, 3);

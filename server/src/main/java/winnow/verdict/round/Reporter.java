@@ -99,6 +99,19 @@ final class Reporter implements Reports {
         });
   }
 
+  @Override
+  public void withdrawVerdicts(long hashFrom, long hashTo) {
+    loop.execute(
+        () ->
+            unsettled
+                .values()
+                .removeIf(
+                    sent ->
+                        sent.report instanceof Report.Verdict verdict
+                            && verdict.hashFrom() == hashFrom
+                            && verdict.hashTo() == hashTo));
+  }
+
   private void remember(Report report) {
     long now = host.nowMillis();
     switch (report) {

@@ -7,4 +7,7 @@ public interface Reports {
    * shows its effect or it is void, so the caller submits it once.
    */
   void submit(Report report);
+
+  /** Stops repeating the verdicts submitted so far for exactly this range. */
+  void withdrawVerdicts(long hashFrom, long hashTo);
 }

@@ -73,6 +73,7 @@ public final class Sequencer {
   private final Intake intake;
   private final Cutter cutter;
   private final Gathering gathering;
+  private final RebuildOrders rebuilds;
   private final TreeMap<Long, Entry> rounds = new TreeMap<>();
   private LedgerState state;
   private long firstUncovered;
@@ -91,6 +92,7 @@ public final class Sequencer {
     this.state = ledger.state();
     this.grants = new Grants(host, state);
     this.backlog = new BacklogQueue(new Accounts(host, ledger, loop), HeapShare.KEY_INBOX.of(host));
+    this.rebuilds = new RebuildOrders(host, ledger, loop);
     this.intake = new Intake(backlog);
     this.cutter = new Cutter(intake, grants);
     this.gathering = new Gathering(Pace.beatMillis(host.settings()));
@@ -156,7 +158,7 @@ public final class Sequencer {
         verdict.round() >= state.order().firstUncoveredRound()
             ? entry(verdict.round())
             : rounds.get(verdict.round());
-    if (entry == null) {
+    if (entry == null || rebuilds.distrusts(verdict)) {
       return;
     }
     Round round = entry.round;
@@ -199,8 +201,7 @@ public final class Sequencer {
 
   private void orderRebuild(Report.Verdict wrong) {
     LOG.warn("Node {} disagrees with its siblings on round {}", wrong.node(), wrong.round());
-    host.network()
-        .send(wrong.node(), new Outvoted(wrong.round(), wrong.hashFrom(), wrong.hashTo()));
+    rebuilds.give(wrong);
     Distrust.raiseOnSupersessions(ledger, loop);
   }
 

@@ -166,6 +166,7 @@ final class Shard {
       LOG.error("key shard {} was outvoted in round {}, and will be rebuilt", name.stem(), round);
       emptiedAtRound = state.order().nextRound();
       indexManager.empty();
+      context.reports().withdrawVerdicts(range.from(), range.to());
       Distrust.raiseOnSupersessions(context.ledger(), context.loop());
     }
   }

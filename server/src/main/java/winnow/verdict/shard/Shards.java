@@ -71,7 +71,12 @@ final class Shards {
 
   void start() {
     context.ledger().subscribe(context.loop(), this::observe);
-    context.network().listen(Outvoted.class, context.loop(), (_, message) -> outvoted(message));
+    context
+        .network()
+        .serve(
+            Outvoted.class,
+            context.loop(),
+            (_, order) -> CompletableFuture.completedFuture(outvoted(order)));
     context.loop().every(TICK_MILLIS, this::tick);
     context.loop().every(lookMillis(), this::weighLags);
   }
@@ -184,7 +189,7 @@ final class Shards {
     }
   }
 
-  private void outvoted(Outvoted message) {
+  private boolean outvoted(Outvoted message) {
     HashRange range = new HashRange(message.hashFrom(), message.hashTo());
     for (Shard shard : shards) {
       if (shard.name.range().equals(range)) {
@@ -192,6 +197,7 @@ final class Shards {
       }
     }
     stepSoon();
+    return hash != null;
   }
 
   /** Many events that are queued together share one step. */
