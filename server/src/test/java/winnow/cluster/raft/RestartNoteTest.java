@@ -30,6 +30,8 @@ class RestartNoteTest {
   void start(@TempDir Path folder) {
     cluster = new TestCluster(folder, 3);
     cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+    cluster.nodes.forEach(
+        node -> await("papers that know the others", () -> node.knownMembers() == 3));
     leader = cluster.leader();
     follower = cluster.others(leader).getFirst();
     third = cluster.others(leader).getLast();

@@ -23,6 +23,8 @@ class UsedNoteTest {
   void aSnapshotWaitsIfItsNodeHasSinceDroppedItsLogAndBecomeAVoterAgain() {
     try (var cluster = new TestCluster(folder, 3, 1, Map.of("ledger.voter_away_ms", "3000"))) {
       cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      cluster.nodes.forEach(
+          node -> await("papers that know the others", () -> node.knownMembers() == 3));
       TestNode witness = cluster.leader();
       TestNode saved = cluster.others(witness).getFirst();
       TestNode keeper = cluster.others(witness).getLast();
@@ -56,6 +58,8 @@ class UsedNoteTest {
   void aWitnessThatWasRestoredAfterItWasToldDoesNotCount() {
     try (var cluster = new TestCluster(folder, 5)) {
       cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      cluster.nodes.forEach(
+          node -> await("papers that know the others", () -> node.knownMembers() == 5));
       TestNode first = cluster.leader();
       TestNode voter = cluster.others(first).getFirst();
       TestNode second = cluster.others(first).getLast();
