@@ -118,6 +118,10 @@ class TwoCopiesTest {
       TestNode right = cluster.others(left).getLast();
       write(original, 1);
       cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      // No leader reaches the copy, so it could not catch up.
+      LogEnd written = left.ledger().server().end();
+      await(
+          "the write", () -> original.ledger().server().syncedEnd().orElseThrow().reaches(written));
       cluster.silentAddresses.add(original.link());
       muteLaterClaims(cluster, original.id());
       TestNode copy = startCopy(cluster, original, original.link());
