@@ -39,7 +39,7 @@ The model also leaves out `give-up`, snapshots, sole voters and pairs. The last 
 
 ## A note that comes back
 
-Two histories with one older node still elected a leader that lacked entries. Both came with the note, and `RestartNoteTest` replays them on real voters. The model has neither.
+Two histories with one older node still elected a leader that lacked entries. Both came with the note, and `RestartNoteTest` replays them on real voters.
 
 | History | Remedy |
 |---|---|
@@ -48,6 +48,25 @@ Two histories with one older node still elected a leader that lacked entries. Bo
 
 To 1 and 3, the first history looks as if 2 had simply failed while 1 was stopped. So no safe rule lets either of the two others vouch alone, and one of those failures must mean a wait.
 Comparing clocks across the stop would have let time decide safety. A resumed *process* was never found out, with or without a note.
+
+### Trying the witnesses
+
+A tester (a model) added witnesses to the search: any choice of the first, one suspected voter, the second survey, machines that are saved and resumed, and emptied logs.
+Without witnesses, or without the second survey, the search breaks history. With both it does not:
+
+| Voters | Who restarts | Starts | Terms | Tried |
+|---|---|---|---|---|
+| 3 | One, which may be saved | 2 | 2 | All 1,170,897 states |
+| 3 | The same, whose folder may also move | 2 | 2 | All 13,924,597 states |
+| 3; 3 with a replacement; 5 | Any, of which two may be saved | 8 | 4 | 60,000 random histories each, half of them from a note that has been used |
+
+Among five voters, as many random histories found no loss even without witnesses, so they show little there. Reading the code found three more gaps:
+
+| History | Remedy |
+|---|---|
+| 1 is saved, and loses its vote. It starts, and drops its log before its survey ends. Added again, it votes under the incarnation that it had borrowed, so the resumed note looks unused. On real voters one term had two leaders. | A survey without the note never keeps a borrowed incarnation. `UsedNoteTest` |
+| A witness is told of the use, is restored, and then answers the question that follows. | An answer counts only if it shows the asker's incarnation. `UsedNoteTest` |
+| One snapshot starts on two machines. Both pass the first survey, and take the same next incarnation. Replayed in the model. | None. A random step would tell them apart, but the higher could still lack what the lower had acknowledged. A witness would have to record durably which process used the note. |
 
 ## What it costs
 
