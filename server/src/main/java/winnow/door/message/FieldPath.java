@@ -16,7 +16,7 @@ public record FieldPath(List<String> names, boolean outside) {
   private static final int MAX_NAMES = 32;
 
   static FieldPath parse(String text) {
-    List<String> names = ONE_NAME.matcher(text).results().map(n -> unquoted(n.group())).toList();
+    List<String> names = ONE_NAME.matcher(text).results().map(n -> unmarked(n.group())).toList();
     Mapping.require(names.size() <= MAX_NAMES, "a field lies at most " + MAX_NAMES + " deep");
     if (!text.strip().startsWith("$")) {
       return new FieldPath(names, false);
@@ -30,6 +30,15 @@ public record FieldPath(List<String> names, boolean outside) {
         text.strip()
             + " is none of $key, $header.NAME, $partition, $offset and $time. A field of that name needs double quotes");
     return new FieldPath(names, true);
+  }
+
+  /** A misplaced question mark would match nothing, and so lose values or rows silently. */
+  static String unmarked(String text) {
+    Mapping.require(
+        !text.strip().endsWith("?"),
+        text.strip()
+            + " needs double quotes. To say that rows may lack a field, write one ? after its whole name");
+    return unquoted(text);
   }
 
   static String unquoted(String text) {

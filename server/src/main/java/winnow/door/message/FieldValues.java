@@ -130,7 +130,10 @@ public final class FieldValues {
   }
 
   private void fill(FieldNode field, Held what) {
-    found.add(field);
+    // No object or list meets a condition, so its row would be left out silently.
+    if (what != Held.NESTED || field.condition == 0) {
+      found.add(field);
+    }
     for (int slot : field.slots) {
       if (held(slot) == Held.NOTHING) {
         set(slot, what);

@@ -99,6 +99,8 @@ public final class FoundFields {
         SqlState.UNDEFINED_COLUMN,
         "%s%s, which %s. Check its spelling, or write %2$s? if rows may lack it"
             .formatted(
-                problem, fields.get(place), place < conditions ? "where tests" : "the map names"));
+                problem,
+                fields.get(place),
+                place < conditions ? "where tests as a plain value" : "the map names"));
   }
 }

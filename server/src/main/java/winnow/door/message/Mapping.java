@@ -75,7 +75,7 @@ public record Mapping(
     for (MatchResult pair : pairs(options, "where", FIELD_IS_VALUE, "FIELD = VALUE")) {
       where
           .computeIfAbsent(field(pair.group(1), optional), _ -> new ArrayList<>())
-          .add(FieldPath.unquoted(pair.group(2)));
+          .add(FieldPath.unmarked(pair.group(2)));
     }
     require(where.size() <= Long.SIZE, "where tests at most " + Long.SIZE + " fields");
     String epoch = options.get("epoch");

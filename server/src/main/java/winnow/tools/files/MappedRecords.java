@@ -99,6 +99,13 @@ final class MappedRecords extends ChangedRecords {
                     == 0)) {
       throw Problems.of("no row has fields inside " + String.join(".", mapping.rest()));
     }
+    for (FieldPath field : mapping.optional()) {
+      if (!paths.contains(field.names()) && paths.contains(List.of(field + "?"))) {
+        throw Problems.of(
+            "its field " + field + "? needs double quotes in --map and --where",
+            "Without them, the question mark says that rows may lack a field " + field + ".");
+      }
+    }
     names.addAll(Collections.nCopies(paths.size(), ""));
     IntStream.range(0, paths.size()).forEach(cells::add);
     for (int cell = 0; cell < paths.size(); cell++) {

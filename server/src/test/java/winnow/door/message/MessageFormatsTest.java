@@ -194,6 +194,12 @@ class MessageFormatsTest {
           map:trade_id = $key, * = aftr | {"after":{"amount":1}} | error: no field aftr
           map:trade_id = $key, * = more.*? | {} | 42
           where:nte = a | {"trade_id":1,"note":"a"} | error: no field nte, which where tests
+          map:amount = a?.sum? | {"trade_id":1,"a":{"sum":1}} | error: a? needs double quotes
+          where:note = a? | {"trade_id":1,"note":"a"} | error: a? needs double quotes
+          where:note = "a?" | {"trade_id":1,"note":"a?"} | 1,,,a?
+          where:kind = a | {"trade_id":1,"kind":{"string":"a"}} | error: no field kind, which where tests as a plain value
+          where:kind = a | {"trade_id":1,"kind":["a"]} | error: no field kind, which where tests as a plain value
+          where:kind? = a | {"trade_id":1,"kind":["a"]} {"trade_id":2,"kind":"a"} | 2
           where:note.x = a | {"trade_id":1,"note":"a"} | error: no field note.x
           where:note = a, lots = 1 | {"note":"b"} {"lots":null} {"trade_id":1,"note":"a","lots":1} | 1,,,a,,,1
           map:* = after | {"after":{"trade_id":1,"amount":"2093"},"op":"c"} | error: in Base64

@@ -82,6 +82,17 @@ class MappedFilesTest {
   }
 
   @Test
+  void aHeadersQuestionMarkDoesNotMakeItsColumnNull() throws Exception {
+    Path file = file("id,Paid?\nT,2.50\n");
+    assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map amount=Paid?", file))
+        .hasMessageContaining("Paid? needs double quotes");
+    assertThat(DryRuns.rows(TRADES, "--map amount=\"Paid?\"", file))
+        .singleElement()
+        .asString()
+        .startsWith("T|2.50");
+  }
+
+  @Test
   void debeziumsDecimalsThatMayBeBase64AreRefused() throws Exception {
     Path file = file("{\"after\":{\"id\":\"T\",\"amount\":\"2093\"},\"op\":\"c\"}\n");
     assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map *=after", file))
