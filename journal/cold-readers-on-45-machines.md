@@ -7,3 +7,36 @@ What are those figures now, with the backlog at its usual bound again?
 
 Forty nodes on one machine cannot say. They share cores, so a node that compiles or lags borrows from the others, and their links cost almost nothing.
 45 is the size at which 0.5.0 was measured.
+
+The first run raised a second question. A busy machine's one scan thread got a tenth of the core. Do more threads, or a higher rank, get the reports
+and the tail through? The tunnel and the stolen time that compete with that thread exist only on those machines.
+
+## What was seen
+
+Each row is one run of the command in [Sizing](../docs/sizing.md#the-first-reports-on-45-machines), on a new cluster, from f66ba17d. The last four had the same machines.
+All checked answers were right. The five runs, and one that a mistake in the set-up spoiled, took 31 core-hours.
+
+| Build | Paced: the worst report's p99, s | Unpaced: M rows/s | The tail's worst wait, s | p50 of R1, R2, R3 and R5, s |
+|---|---|---|---|---|
+| One thread, on machines that lost up to 46% of their time to others | 37 | 4.6 | **52** | 8.3, 9.0, 11, 39 |
+| One thread | 6.4 | 5.3 | **29** | 10, 11, 9.8, 22 |
+| **Up to four threads** | 14 | 4.4 | 2.9 | 1.1, 1.1, 1.0, 8.5 |
+| Four, and at least 8 wide reads at once in place of 3 | 6.8 | 4.6 | 5.4 | 1.7, 3.9, 2.1, 16 |
+| Four, ranked with the ledger and judging | 15 | 4.7 | 1.6 | 0.8, 1.0, 0.9, 8.7 |
+
+So the starved tail had not been mended at all on separate machines, though 40 nodes on one machine showed it within 2 s.
+
+Under the flood, the median machine's scan thread wanted the core 43% of the time, and had it 4.7%. Readers have a right to half of the cores, and `ReaderCores`
+adds threads to get it, but it stopped at one for each core. The tail had a fifth of that thread, and each poll that is late has more rows to read.
+
+## The choice
+
+Up to four threads on a small machine. They keep promise 5 for the tail, and cut most reports' wait to a tenth. They cost the flood 18% of its rate.
+They may also slow the first reports, since the compiler then gets less of the core: two runs of three took twice as long as with one thread. That was not traced.
+
+The higher rank gave the tail more slack, but its load had four elections where the others had one or two. Clusters of hundreds needed the ledger to come
+first, and could not be tried again. A wider line for wide reads lengthened every queue under the flood, as it did on [495 machines](whole-cluster.md).
+
+## Not reached
+
+The first reports should take 3 s, and take 14. Under the flood R5 still falls behind, since the readers ask for more of it than the slowest machines can scan.

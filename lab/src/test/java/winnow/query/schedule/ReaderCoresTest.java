@@ -10,16 +10,19 @@ import winnow.base.host.Settings;
 import winnow.sim.SimNode;
 import winnow.sim.World;
 
-/** A node of 16 cores. For its first 2 s it counts as fed. */
+/** For its first 2 s a node counts as fed. */
 class ReaderCoresTest {
   private final World world = new World(1, new Settings(Map.of()), (_, _) -> {});
   private final SimNode node = world.addNodes(1).getFirst();
+  private int machineCores = 16;
   private final ReaderCores cores =
       new ReaderCores(
           Reflection.newProxy(
               Host.class,
               (_, method, arguments) ->
-                  method.getName().equals("cores") ? 16 : method.invoke(node.host(), arguments)),
+                  method.getName().equals("cores")
+                      ? machineCores
+                      : method.invoke(node.host(), arguments)),
           node.ledger());
 
   @Test
@@ -41,6 +44,16 @@ class ReaderCoresTest {
   void threadsThatWaitAreEnoughForHalfOfTheCoresButNoMoreThanAll() {
     assertThat(threadsAfterRunning(70)).isEqualTo(12);
     assertThat(threadsAfterRunning(10)).isEqualTo(16);
+  }
+
+  @Test
+  void aBusyMachineOfOneCoreRunsUpToFourThreadsWhileTheyWait() {
+    machineCores = 1;
+    assertThat(threadsAfterRunning(95)).isEqualTo(1);
+    assertThat(threadsAfterRunning(10)).isEqualTo(4);
+    assertThat(threadsAfterRunning(25)).isEqualTo(2);
+    assertThat(threadsAfterRunning(50)).isEqualTo(1);
+    assertThat(threadsAfterRunning(95)).isEqualTo(1);
   }
 
   private int threadsAfterRunning(int percent) {

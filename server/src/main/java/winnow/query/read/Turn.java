@@ -377,11 +377,11 @@ final class Turn {
     long now = shared.host().nowMillis();
     busyMillis += now - stepMillis;
     firstStepMillis = Math.min(firstStepMillis, stepMillis);
-
+    // Threads beyond the cores are there for other requests, and give this one no more time.
+    int threads = Math.min(scheduler.threads(), Math.max(enlisted, shared.host().cores()));
     stopping |=
         full
-            || busyMillis
-                >= (pipeline.aggregates() ? GROUPS_TURN_MILLIS : TURN_MILLIS) * scheduler.threads()
+            || busyMillis >= (pipeline.aggregates() ? GROUPS_TURN_MILLIS : TURN_MILLIS) * threads
             || now - firstStepMillis >= MAX_AGE_MILLIS;
     return !stopping;
   }

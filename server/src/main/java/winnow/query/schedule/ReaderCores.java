@@ -22,6 +22,9 @@ public final class ReaderCores {
   /** Threads that run for less of their time than this are competing for cores. */
   private static final double UNHINDERED = 0.85;
 
+  /** On a busy node of one core, a single thread gets only about a tenth of it. */
+  private static final int THREADS_ON_SMALL_MACHINE = 4;
+
   private final Host host;
   private final Ledger ledger;
   private final LongAdder cpuMicros = new LongAdder();
@@ -68,7 +71,8 @@ public final class ReaderCores {
   private synchronized void sample() {
     long now = host.nowMillis();
     LedgerState state = ledger.state();
-    own = Math.max(1, host.cores() / nodesHere(state.cluster()));
+    int nodes = nodesHere(state.cluster());
+    own = Math.max(1, host.cores() / nodes);
     if (state.watermark() > watermark || state.order().numbered() > state.watermark()) {
       fedMillis = now;
     }
@@ -76,13 +80,14 @@ public final class ReaderCores {
     if (wallMillis.sum() >= SAMPLE_MILLIS / 2) {
       double running = cpuMicros.sumThenReset() / 1000.0 / (double) wallMillis.sumThenReset();
       // Threads that wait for cores get less than one each, so it takes more of them to get half.
-      int forHalf = (int) Math.min(own, Math.ceil(own / 2.0 / running));
+      int most = Math.max(own, THREADS_ON_SMALL_MACHINE / nodes);
+      int forHalf = (int) Math.min(most, Math.ceil(own / 2.0 / running));
       besideFeeds =
           running >= UNHINDERED
-              ? besideFeeds + 1
+              ? Math.min(besideFeeds + 1, host.cores())
               : Math.max(forHalf, (int) (besideFeeds * running));
     }
-    besideFeeds = Math.clamp(besideFeeds, Math.ceilDiv(own, 2), host.cores());
+    besideFeeds = Math.max(besideFeeds, Math.ceilDiv(own, 2));
     threads = now - fedMillis < QUIET_MILLIS ? besideFeeds : host.cores();
     sampledMillis = now;
   }
