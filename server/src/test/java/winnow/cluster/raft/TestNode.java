@@ -25,6 +25,7 @@ import winnow.base.host.DiskCalls;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.Message;
+import winnow.base.host.Network;
 import winnow.base.host.Patience;
 import winnow.base.host.Request;
 import winnow.base.net.NettyNetwork;
@@ -241,6 +242,10 @@ public final class TestNode {
   /** Its id, also while it waits to start. */
   private int member() {
     return RaftLedger.memberOn(new LocalDisk(folder));
+  }
+
+  <R, Q extends Request<R>> void serve(Class<Q> type, Network.Handler<Q, R> handler) {
+    network.serve(type, Runnable::run, handler);
   }
 
   void send(TestNode to, Message message) {

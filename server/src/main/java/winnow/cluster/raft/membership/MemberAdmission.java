@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.OtherCopies;
@@ -40,9 +42,9 @@ public final class MemberAdmission {
   /** The caller's member id, and the answering node's {@link Roster}. */
   public record Welcome(int member, long index, Cluster cluster, Map<Integer, String> announced) {}
 
-  /** Makes the entry for a join that retires a member, once others have shown its rows. */
+  /** Admits a node whose join retires a member, once others have shown that member's rows. */
   private interface Replacer {
-    CompletableFuture<MemberCommand> entryFor(MemberCommand.Join join);
+    CompletableFuture<Welcome> admit(Hello hello, MemberCommand.Join join);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(MemberAdmission.class);
@@ -133,13 +135,22 @@ public final class MemberAdmission {
    */
   public static void serve(Host host, Executor on, Loop chores, Roster roster, Core core) {
     Replacements replacements = new Replacements(chores, Refusals.PATIENCE_MILLIS);
+    BiFunction<LedgerState, MemberCommand.Join, CompletableFuture<MemberCommand>> check =
+        (state, join) ->
+            replacements.await(join.identity(), () -> OtherCopies.secure(host, state, join, false));
+    Referrals referrals = new Referrals(host, roster);
     Replacer replacer =
-        join ->
+        (hello, join) ->
             core.read()
                 .thenComposeAsync(
                     state ->
-                        replacements.await(
-                            join.identity(), () -> OtherCopies.secure(host, state, join, false)),
+                        referrals
+                            .refer(state.cluster(), hello)
+                            .orElseGet(
+                                () ->
+                                    check
+                                        .apply(state, join)
+                                        .thenCompose(entry -> enter(entry, roster, core, hello))),
                     chores);
     host.network()
         .serve(Hello.class, on, (_, hello) -> answer(host, replacer, roster, core, hello));
@@ -149,9 +160,7 @@ public final class MemberAdmission {
       Host host, Replacer replacer, Roster roster, Core core, Hello hello) {
     Optional<Member> known = find(roster, hello);
     if (!hello.joined() && known.isEmpty()) {
-      return entryFor(replacer, roster, core, hello)
-          .thenCompose(core::propose)
-          .thenApply(_ -> roster.welcome(find(roster, hello).orElseThrow().id()));
+      return admit(replacer, roster, core, hello);
     }
     if (known.isEmpty()) {
       throw new WinnowException(SqlState.UNAVAILABLE, "that node does not know this one");
@@ -163,7 +172,7 @@ public final class MemberAdmission {
             .thenApply(_ -> roster.welcome(member));
   }
 
-  private static CompletableFuture<MemberCommand> entryFor(
+  private static CompletableFuture<Welcome> admit(
       Replacer replacer, Roster roster, Core core, Hello hello) {
     List<Member> earlier =
         roster.cluster().members().values().stream()
@@ -178,13 +187,19 @@ public final class MemberAdmission {
             .map(Member::id)
             .toList();
     if (replaced.isEmpty()) {
-      return CompletableFuture.completedFuture(new MemberCommand.RelyingOn(List.of(), join));
+      return enter(new MemberCommand.RelyingOn(List.of(), join), roster, core, hello);
     }
     // Under the alarm no holder can answer, and only this retirement ends the alarm.
     if (core.witnesses().containsAll(replaced)) {
-      return CompletableFuture.completedFuture(new MemberCommand.SparingLastCopies(join));
+      return enter(new MemberCommand.SparingLastCopies(join), roster, core, hello);
     }
-    return replacer.entryFor(join);
+    return replacer.admit(hello, join);
+  }
+
+  private static CompletableFuture<Welcome> enter(
+      MemberCommand entry, Roster roster, Core core, Hello hello) {
+    return core.propose(entry)
+        .thenApply(_ -> roster.welcome(find(roster, hello).orElseThrow().id()));
   }
 
   private static Optional<Member> find(Roster roster, Hello hello) {
