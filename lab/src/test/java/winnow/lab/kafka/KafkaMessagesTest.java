@@ -300,6 +300,24 @@ class KafkaMessagesTest {
     await("SELECT count(*), count(error) FROM many_retried", "20000|0");
   }
 
+  @Test
+  void aConditionOnAnObjectSetsItsMessageAsideUntilItIsMended() throws Exception {
+    subscribe("kinds", 1, "unknown_fields skip, where 'kind = trade'");
+    send("kinds", 0, "{\"id\":1,\"kind\":{\"string\":\"trade\"}}".getBytes(UTF_8));
+    send("kinds", 0, "{\"id\":2,\"kind\":\"quote\"}".getBytes(UTF_8));
+    for (String option : List.of("where 'kind = trade?'", "map 'amount = cash?.sum?'")) {
+      assertThatThrownBy(() -> execute(db, "ALTER SUBSCRIPTION kinds SET (" + option + ")"))
+          .hasMessageContaining("needs double quotes");
+    }
+    send("kinds", 0, "{\"id\":3,\"kind\":\"trade\"}".getBytes(UTF_8));
+    await("SELECT id FROM kinds", "3");
+    await("SELECT kafka_offset, error LIKE '%plain value%' FROM kinds_rejected", "0|t");
+    execute(
+        db,
+        "ALTER SUBSCRIPTION kinds SET (where 'kind.string = trade'); ALTER SUBSCRIPTION kinds RETRY REJECTED");
+    await("SELECT id FROM kinds ORDER BY 1", "1", "3");
+  }
+
   private static void awaitRetry(String name) throws Exception {
     await("SELECT retrying_rejected FROM sys.subscriptions WHERE name = '" + name + "'", "f");
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
@@ -368,6 +369,83 @@ class ExpiryTest {
       refused(EXPIRED, db, count.replace("#", "7"));
       assertThat(number(db, count.replace("#", "2000"))).as(rows).isEqualTo(1000);
       assertThat(number(db, count.replace("#", "0"))).as(rows).isZero();
+    }
+  }
+
+  @Test
+  void comparingTheArrivalsOfOneKeyIsNotRefusedOnceItsWinnerHasExpired() throws Exception {
+    fill();
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    String last =
+        "SELECT amount FROM raw.t a WHERE NOT EXISTS (SELECT FROM raw.t b WHERE b.id = a.id AND b._seq > a._seq) AND id = ";
+    assertThat(rows(db, last + 7)).isEmpty();
+    assertThat(rows(db, last + 1450)).containsExactly("2");
+    String resends =
+        "SELECT r.id FROM keys.t k JOIN raw.t r ON r.id = k.id AND r._seq > k._seq WHERE amount = 2 AND k.id = 1450";
+    assertThat(rows(db, resends)).containsExactly("1450");
+  }
+
+  /** The clerk may read no table but own_jobs, and none of its views shows the job 'Secret'. */
+  private Connection clerkWithViews() throws Exception {
+    fill();
+    execute(
+        db,
+        """
+        CREATE TABLE jobs (name text PRIMARY KEY, part bigint, at bigint);
+        CREATE TABLE own_jobs (at bigint PRIMARY KEY);
+        CREATE VIEW mine AS SELECT id, _seq AS seq FROM t WHERE note IN (md5('2000'), md5('2002'));
+        CREATE VIEW ids AS SELECT id, _seq AS seq FROM t;
+        CREATE VIEW work AS SELECT t._seq AS seq, name, at FROM t JOIN jobs ON part = amount;
+        CREATE VIEW behind AS SELECT id FROM t WHERE _seq >= (SELECT min(at) FROM jobs);
+        CREATE VIEW no_rows AS SELECT _seq AS seq, at FROM t, (SELECT min(at) AS at FROM jobs) j WHERE amount = 5;
+        CREATE ROLE clerk;
+        GRANT SELECT ON own_jobs, mine, ids, work, behind, no_rows TO clerk""");
+    execute(db, "INSERT INTO jobs VALUES ('shown', 2, 2000), ('Secret', 5, 777)");
+    execute(db, "INSERT INTO own_jobs VALUES (100), (2100)");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    return DriverManager.getConnection(db.getMetaData().getURL(), "clerk", "");
+  }
+
+  @Test
+  void aFollowersRefusalTellsNothingOfTheRowsThatAViewHides() throws Exception {
+    try (Connection clerk = clerkWithViews()) {
+      for (String rows :
+          List.of(
+              "work WHERE seq >= CASE WHEN name <> 'shown' THEN ascii(name) END",
+              "work WHERE seq >= at AND name = 'Secret'",
+              "work WHERE seq >= at AND name = 'absent'",
+              "mine WHERE seq > (SELECT seq FROM mine WHERE id = 7)",
+              "mine WHERE seq > (SELECT seq FROM mine WHERE id = -7)")) {
+        assertThatThrownBy(() -> rows(clerk, "SELECT * FROM " + rows), rows)
+            .hasFieldOrPropertyWithValue("SQLState", EXPIRED)
+            .hasMessageContaining("only rows that a view hides could tell");
+      }
+      String ofExpiredKeys = "SELECT max(id + 0 * seq) FROM ids WHERE id < 800";
+      assertThat(rows(clerk, "SELECT * FROM ids WHERE seq > (" + ofExpiredKeys + ")")).isEmpty();
+    }
+  }
+
+  @Test
+  void aRefusalDoesNotNameATotalOfAViewThatShowsNoRow() throws Exception {
+    try (Connection clerk = clerkWithViews()) {
+      KnownBug.shows("_seq 777", () -> rows(clerk, "SELECT * FROM no_rows WHERE seq >= at"));
+    }
+  }
+
+  @Test
+  void aRoleFollowsAViewUntilItFallsBehind() throws Exception {
+    try (Connection clerk = clerkWithViews()) {
+      for (String rows :
+          List.of(
+              "mine WHERE seq >= #",
+              "mine, own_jobs WHERE seq >= at AND at = #",
+              "mine WHERE seq >= (SELECT max(at) - 2000 + # FROM work)",
+              "mine WHERE seq > (SELECT seq FROM ids WHERE id = # - 99)")) {
+        refused(EXPIRED, clerk, "SELECT id FROM " + rows.replace("#", "100"));
+        assertThat(rows(clerk, "SELECT id FROM " + rows.replace("#", "2100")))
+            .containsExactly("2002");
+      }
+      refused(EXPIRED, clerk, "TABLE behind");
     }
   }
 

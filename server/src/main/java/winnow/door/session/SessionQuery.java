@@ -17,8 +17,10 @@ import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
+import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.door.session.role.Access;
@@ -183,10 +185,16 @@ public final class SessionQuery {
                     transaction.statementMicros(),
                     variables.all(),
                     access::shown,
+                    table -> !outsider || mayRead(access, state.catalog(), table),
                     mayMove == null || variables.asOf() != null || state != real
                         ? null
                         : (later, to) -> mayMove.getAsBoolean() && move(real, later, to)));
     return outsider && plan.viewsMayFail() ? new ValuelessErrors(rows) : rows;
+  }
+
+  private static boolean mayRead(Access access, Catalog catalog, long id) {
+    Table table = catalog.table(id);
+    return table != null && access.has(catalog, Privilege.SELECT, table.name());
   }
 
   /** The plan and the rights hold only for the catalog that they were checked against. */

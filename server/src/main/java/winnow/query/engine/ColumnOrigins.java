@@ -52,6 +52,15 @@ final class ColumnOrigins {
     return false;
   }
 
+  /** Whether a plan reads one table, all of whose key columns are among some of its expressions. */
+  static boolean holdWholeKey(Plan plan, List<Expr> exprs) {
+    return plan instanceof Plan.Project project
+        ? holdWholeKey(project.input(), project.beneath(exprs))
+        : plan instanceof Plan.Scan scan
+            && scan.key().stream()
+                .allMatch(column -> exprs.stream().anyMatch(expr -> isColumn(expr, scan, column)));
+  }
+
   static boolean isColumn(Expr expr, Plan.Scan scan, int column) {
     return uncast(expr) instanceof Expr.Ref ref && scan.columns().get(ref.index()) == column;
   }

@@ -1,6 +1,7 @@
 package winnow.query.engine;
 
 import static winnow.query.engine.ColumnOrigins.beneath;
+import static winnow.query.engine.ColumnOrigins.holdWholeKey;
 import static winnow.query.engine.ColumnOrigins.isColumn;
 import static winnow.query.engine.ColumnOrigins.readsRowNumber;
 import static winnow.query.engine.LowerBounds.OPEN;
@@ -142,6 +143,9 @@ final class Followers {
       position = beneath(join, 1 - side, bound.position());
       if (position != null) {
         source = join.children().get(1 - side);
+        if (readsRowNumber(source, position) && seeksByKey(join, side)) {
+          return OPEN;
+        }
       } else if (readsRowNumber(join.children().get(side), value)) {
         position = positions.withOtherSideAsConstants(join, side, bound.position());
       }
@@ -152,6 +156,13 @@ final class Followers {
     Start start = new Bound(value, position, bound.strict(), source).solved();
     boolean isOfGroup = beneath(plan, side, uncast(bound.value())) == null;
     return isOfGroup ? besideAllRows(start) : start;
+  }
+
+  /** Such a join only asks which of a key's rows came first. */
+  private static boolean seeksByKey(Plan.Join join, int side) {
+    return holdWholeKey(
+        join.children().get(side),
+        join.keys().stream().map(key -> side == 0 ? key.left() : key.right()).toList());
   }
 
   /** {@code HAVING max(_seq) >= n} asks for the groups that have rows from n on. */

@@ -64,6 +64,7 @@ final class KeeperWork {
               bindings.statementMicros(),
               bindings.settings(),
               UnaryOperator.identity(),
+              _ -> true,
               null);
       Query query = new Query(shared, context.withoutCache(), bindings.arguments(), ticket);
       return query.once(() -> work.apply(query));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapShare;
@@ -83,6 +84,7 @@ public interface QueryEngine {
    * @param statementMicros the value of {@code statement_timestamp()}
    * @param settings the session's, by lower-case name, with {@code current_user}
    * @param shown gives the part of the catalog that listings may show to this user
+   * @param mayRead tells by its id whether this user may read one of the query's tables whole
    * @param move is asked before the first row whether the query may read at a later watermark,
    *     which a state has reached, and the query then does. Null if its watermark is fixed.
    */
@@ -94,6 +96,7 @@ public interface QueryEngine {
       long statementMicros,
       Map<String, String> settings,
       UnaryOperator<Catalog> shown,
+      LongPredicate mayRead,
       @Nullable BiPredicate<LedgerState, Long> move) {
     public Context(
         LedgerState state,
@@ -101,7 +104,16 @@ public interface QueryEngine {
         ZoneId zone,
         long nowMicros,
         Map<String, String> settings) {
-      this(state, watermark, zone, nowMicros, nowMicros, settings, UnaryOperator.identity(), null);
+      this(
+          state,
+          watermark,
+          zone,
+          nowMicros,
+          nowMicros,
+          settings,
+          UnaryOperator.identity(),
+          _ -> true,
+          null);
     }
 
     boolean usesCache() {
@@ -112,7 +124,8 @@ public interface QueryEngine {
     Context withoutCache() {
       Map<String, String> changed = new HashMap<>(settings);
       changed.put("winnow.cache", "off");
-      return new Context(state, watermark, zone, nowMicros, statementMicros, changed, shown, move);
+      return new Context(
+          state, watermark, zone, nowMicros, statementMicros, changed, shown, mayRead, move);
     }
 
     /** The same at a later state's watermark, or this if it has to stay. */
@@ -123,7 +136,7 @@ public interface QueryEngine {
     /** The same for any watermark that the state has reached. */
     Context movedTo(LedgerState later, long to) {
       return to > watermark && move != null && move.test(later, to)
-          ? new Context(later, to, zone, nowMicros, statementMicros, settings, shown, move)
+          ? new Context(later, to, zone, nowMicros, statementMicros, settings, shown, mayRead, move)
           : this;
     }
   }

@@ -1,6 +1,6 @@
 package winnow.query.engine;
 
-import static winnow.query.engine.ColumnOrigins.isColumn;
+import static winnow.query.engine.ColumnOrigins.holdWholeKey;
 import static winnow.query.engine.ColumnOrigins.readsRowNumber;
 import static winnow.query.engine.LowerBounds.call;
 
@@ -53,6 +53,11 @@ record StartPositions(Query query) {
     if (source == null) {
       return first instanceof Expr.Literal(Datum.Word(long seq), _) ? seq : 0;
     }
+    // One side of a view's join has rows that the view leaves out, and no refusal may tell of
+    // those.
+    if (!isOneTotal(source) && !mayRead(source)) {
+      throw ExpiredRows.positionIsHidden();
+    }
     Expr seq = new Expr.Ref(0, Type.INT8);
     Plan starts =
         new Plan.Filter(new Plan.Project(source, List.of(first)), call(">", seq, number(0)));
@@ -82,6 +87,10 @@ record StartPositions(Query query) {
     return position.substitute(columns::get);
   }
 
+  private boolean mayRead(Plan plan) {
+    return Plans.tables(plan).stream().allMatch(query.context().mayRead()::test);
+  }
+
   private static boolean isOneTotal(Plan plan) {
     return plan instanceof Plan.Project project
         ? isOneTotal(project.input())
@@ -104,11 +113,7 @@ record StartPositions(Query query) {
 
   private static boolean isFoundByKey(Plan side, Plan.Join join, Function<Plan.JoinKey, Expr> own) {
     return join.kind() == Plan.JoinKind.INNER
-        && side instanceof Plan.Scan scan
-        && scan.key().stream()
-            .allMatch(
-                column ->
-                    join.keys().stream().anyMatch(key -> isColumn(own.apply(key), scan, column)));
+        && holdWholeKey(side, join.keys().stream().map(own).toList());
   }
 
   /** A position that is an expired row's number would be NULL, and no row would pass it. */
@@ -120,8 +125,11 @@ record StartPositions(Query query) {
     BytesColumn key = onlyKey(scan);
     long seq = KeyLookup.ABSENT;
     if (key != null) {
+      if (!mayRead(scan)) {
+        throw ExpiredRows.positionIsHidden();
+      }
       seq = query.winnersEver(scan, key).seqs()[0];
-    } else if (readsOnlyKeyAndNumber(scan)) {
+    } else if (mayRead(position) && readsOnlyKeyAndNumber(scan)) {
       long start = firstNumber(withExpiredWinners(position, scan));
       seq = start > 0 ? Math.min(start, floor - 1) : seq;
     }

@@ -44,6 +44,13 @@ public final class ExpiredRows {
             .formatted(floor));
   }
 
+  public static WinnowException positionIsHidden() {
+    return new WinnowException(
+        RowFloor.EXPIRED,
+        "this read may start among expired rows, and only rows that a view hides could tell",
+        "Give the position as a number, or as a scalar subquery that finds one.");
+  }
+
   /**
    * Refuses a read from this floor on if the key shards, which it has just asked, may have given up
    * the versions of some of its rows.

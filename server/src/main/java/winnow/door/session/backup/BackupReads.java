@@ -211,6 +211,7 @@ final class BackupReads {
                 session.transaction().statementMicros(),
                 session.variables().all(),
                 access::shown,
+                _ -> true,
                 null));
   }
 
