@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.KnownBug;
+import winnow.cluster.ledger.MemberCommand;
 import winnow.sim.SimNode;
 import winnow.verdict.round.Report.Verdict;
 
@@ -23,8 +25,7 @@ class WrongVerdictTest {
     court.stream(table, 2000, 100);
     court.world.runFor(1000);
     SimNode wrong = court.world.member(2);
-    String log =
-        Court.indexFiles(wrong).stream().filter(f -> f.endsWith(".log")).findFirst().orElseThrow();
+    String log = firstLog(wrong);
     byte[] before = wrong.disk().mount().readAll(log);
     List<Runnable> late = new ArrayList<>();
     court.courier =
@@ -46,6 +47,39 @@ class WrongVerdictTest {
     court.verifyEveryCopyJudges(table);
     byte[] after = wrong.disk().mount().readAll(log);
     assertThat(Arrays.mismatch(before, after)).as("a new salt").isBetween(0, 3);
+  }
+
+  /** Only one sound copy is left, which could not outvote it again. */
+  @Test
+  void theCopyJudgesNoMoreThoughTheOrderIsLostAndItsLeaderDies() {
+    SimNode wrong = court.world.member(2);
+    court.commit(new MemberCommand.SetVoters(List.of(1, 2, 3)));
+    spoilIndex(wrong, 500);
+    numberNewKeys();
+    court.world.runFor(450);
+    court.world.wires().cut(court.world.member(1), wrong);
+    court.world.runFor(200);
+    court.world.member(1).kill();
+    court.world.runFor(3000);
+
+    court.number(table, List.of(keys("later")));
+
+    court.verify();
+    assertThat(court.state().order().excluded()).isEqualTo(court.losers());
+  }
+
+  @Test
+  void aWrongFirstAnswerThatOnlyOneCopyContradictsRaisesTheAlarm() {
+    spoilIndex(court.world.member(2), 0);
+    court.world.member(3).kill();
+
+    numberNewKeys();
+    court.world.runFor(30_000);
+
+    assertThat(court.state().order().excluded()).isEqualTo(court.losers() + 1);
+    KnownBug.shows(
+        "tables in doubt",
+        () -> assertThat(court.state().order().doubted()).as("tables in doubt").isNotEmpty());
   }
 
   /** The third copy's answer never comes, and the other ranges' come after the tie has shown. */
@@ -79,7 +113,41 @@ class WrongVerdictTest {
   }
 
   private void numberNewKeys() {
-    court.number(table, List.of(IntStream.range(0, 200).mapToObj(i -> "new" + i).toList()));
+    court.number(table, List.of(keys("new")));
+  }
+
+  private static List<String> keys(String prefix) {
+    return IntStream.range(0, 200).mapToObj(i -> prefix + i).toList();
+  }
+
+  /** Until it is rebuilt, the copy answers wrongly, and after the next round before the others. */
+  private void spoilIndex(SimNode wrong, long nextAnswerMillis) {
+    court.stream(table, 2000, 100);
+    court.world.runFor(1000);
+    long next = court.state().order().nextRound();
+    byte[] spoiled = salt(wrong);
+    court.courier =
+        (reports, verdict) -> {
+          if (verdict.node() == wrong.id()
+              && verdict.hashFrom() == 0
+              && Arrays.equals(spoiled, salt(wrong))) {
+            long millis = verdict.round() == next ? nextAnswerMillis : 0;
+            court.world.after(millis, () -> reports.submit(falsified(verdict)));
+          } else {
+            court.world.after(verdict.hashFrom() == 0 ? 200 : 0, () -> reports.submit(verdict));
+          }
+        };
+  }
+
+  private static byte[] salt(SimNode node) {
+    return Arrays.copyOf(node.disk().mount().readAll(firstLog(node)), 4);
+  }
+
+  private static String firstLog(SimNode node) {
+    return Court.indexFiles(node).stream()
+        .filter(f -> f.endsWith(".log"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static Verdict falsified(Verdict right) {

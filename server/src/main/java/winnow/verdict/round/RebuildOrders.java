@@ -4,13 +4,15 @@ import java.util.HashSet;
 import java.util.Set;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Message;
 import winnow.cluster.ledger.Ledger;
 
 /**
- * Tells outvoted copies to rebuild, until they confirm it or their node is retired. For one loop.
+ * Tells outvoted copies to rebuild, until they confirm it or their node is retired. Every voter
+ * does so, since the leader that found the fault may die first. For one loop.
  */
 final class RebuildOrders {
-  private record Unconfirmed(int node, Outvoted order) {}
+  record Unconfirmed(int node, Outvoted order) implements Message {}
 
   private static final long CALL_MILLIS = 1000;
   private static final long RETRY_MILLIS = 500;
@@ -24,12 +26,22 @@ final class RebuildOrders {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
+    host.network().listen(Unconfirmed.class, loop, (_, given) -> pursue(given));
   }
 
   void give(Report.Verdict wrong) {
     var given =
         new Unconfirmed(
             wrong.node(), new Outvoted(wrong.round(), wrong.hashFrom(), wrong.hashTo()));
+    pursue(given);
+    for (int voter : ledger.state().cluster().voters()) {
+      if (voter != ledger.self()) {
+        host.network().send(voter, given);
+      }
+    }
+  }
+
+  private void pursue(Unconfirmed given) {
     if (unconfirmed.add(given)) {
       send(given);
     }
