@@ -38,8 +38,22 @@ final class VerdictTally {
    * round's rows. They do not change afterwards.
    */
   @Nullable RoaringBitmap losers(Round round) {
-    if (losers != null || answers.size() < round.keyMap().ranges().size()) {
-      return losers;
+    List<Verdict> accepted = losers == null ? accepted(round) : null;
+    if (accepted != null) {
+      accepted.forEach(verdict -> proposed.put(verdict.hashFrom(), verdict));
+      losers = RoaringBitmap.or(accepted.stream().map(Verdict::losers).iterator());
+    }
+    return losers;
+  }
+
+  /** Whether it has the round's {@link #losers}. Later answers can still dispute them. */
+  boolean isComplete(Round round) {
+    return losers != null || accepted(round) != null;
+  }
+
+  private @Nullable List<Verdict> accepted(Round round) {
+    if (answers.size() < round.keyMap().ranges().size()) {
+      return null;
     }
     List<Verdict> accepted = new ArrayList<>();
     long rows = 0;
@@ -51,11 +65,7 @@ final class VerdictTally {
       accepted.add(verdict);
       rows += verdict.rows();
     }
-    if (rows == round.rows()) {
-      accepted.forEach(verdict -> proposed.put(verdict.hashFrom(), verdict));
-      losers = RoaringBitmap.or(accepted.stream().map(Verdict::losers).iterator());
-    }
-    return losers;
+    return rows == round.rows() ? accepted : null;
   }
 
   /** Once the round is covered, keeps only what a later answer could still be compared with. */

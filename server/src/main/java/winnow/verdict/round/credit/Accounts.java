@@ -45,6 +45,7 @@ public final class Accounts {
   private final Ledger ledger;
   private final Loop loop;
   private final PromptRows prompt;
+  private final JudgedMark judged;
   private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
   private final PriorityQueue<Numbered> unjudged =
       new PriorityQueue<>(Comparator.comparingLong(Numbered::endSeq));
@@ -55,6 +56,7 @@ public final class Accounts {
     this.ledger = ledger;
     this.loop = loop;
     prompt = new PromptRows(host);
+    judged = new JudgedMark(ledger);
     terms = Terms.of(ledger.state().cluster(), host);
     loop.every(SWEEP_MILLIS, this::sweep);
   }
@@ -99,12 +101,15 @@ public final class Accounts {
   public CompletableFuture<Long> whenPrompt(long endSeq) {
     LedgerState state = ledger.state();
     long needed = endOfRound(state, endSeq) - prompt.at(state.watermark(), terms());
-    if (needed <= state.watermark()) {
+    if (judged.hasReached(needed)) {
       return CompletableFuture.completedFuture(endSeq);
     }
-    return ledger
-        .await(later -> later.watermark() >= needed, patienceMillis(needed))
-        .handle((_, _) -> endSeq);
+    return judged.await(needed, patienceMillis(needed)).thenApply(_ -> endSeq);
+  }
+
+  /** Has {@link #whenPrompt} go by the leader's {@link JudgedMark}. For one on each node. */
+  public void listenToLeader() {
+    host.network().listen(JudgedMark.JudgedUpTo.class, loop, (_, news) -> judged.hear(news));
   }
 
   /** Repays the feeds whose rows this state covers. */
