@@ -25,10 +25,10 @@ final class OpenFiles {
 
   final DiskCalls calls = new DiskCalls();
 
-  /** Deferred steps stay in the page cache, and take at most a quarter of the heap's size there. */
+  /** Deferred steps stay in the page cache, and take at most half of the heap's size there. */
   final DiskTurns turns =
       new DiskTurns(
-          Math.clamp(Runtime.getRuntime().maxMemory() / 4 / WriteBehind.STEP_BYTES, 8, 1024));
+          Math.clamp(Runtime.getRuntime().maxMemory() / 2 / WriteBehind.STEP_BYTES, 8, 1024));
 
   private final int maxDescriptors;
   private final Striped<Lock> names = Striped.lock(NAME_LOCKS);

@@ -1,5 +1,6 @@
 package winnow.base.host;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 
@@ -12,6 +13,9 @@ final class WriteBehind {
 
   /** A writer that is this far ahead of the disk waits for it. */
   static final int MAX_WAITING_STEPS = 3;
+
+  /** Linux itself writes out what has waited for 30 s. */
+  private static final Duration SYNC_PATIENCE = Duration.ofSeconds(20);
 
   /** Returns when a range of the file has reached the disk. */
   interface Step {
@@ -43,9 +47,11 @@ final class WriteBehind {
     }
   }
 
-  /** Waits for the deferred steps so far, which an fsync would send all at once. */
+  /** An fsync would send all deferred steps at once, also those that were added while it waited. */
   void awaitDeferred() {
-    lastDeferred.join();
+    if (!lastDeferred.isDone()) {
+      turns.awaitFewDeferred(SYNC_PATIENCE);
+    }
   }
 
   private void queue(long start, long end, boolean deferrable) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,61 @@ class DiskTurnsTest {
     order();
 
     assertThat(rest.elapsed()).isGreaterThanOrEqualTo(DiskTurns.LONGEST_REST);
+  }
+
+  @Test
+  void deferredStepsSitOutAQuickDisksSlowSpell() {
+    queue("U".repeat(2 * DiskTurns.STEPS_OF_QUICK_DISK));
+    assertThat(waitOfDeferredStepAfterASlowOne()).isGreaterThanOrEqualTo(DiskTurns.LONGEST_SPELL);
+  }
+
+  @Test
+  void butDoNotWaitForADiskThatWasNeverQuick() {
+    assertThat(waitOfDeferredStepAfterASlowOne()).isLessThan(DiskTurns.LONGEST_SPELL);
+  }
+
+  @Test
+  void anFsyncFindsFewStepsLeftThoughItsFileGrowsFasterThanTheDiskTakesIt() throws Exception {
+    DiskTurns slow = new DiskTurns(200);
+    slow.favourFeeds(true);
+    AtomicInteger unsent = new AtomicInteger();
+    AtomicInteger fewest = new AtomicInteger(Integer.MAX_VALUE);
+    Runnable write =
+        () -> {
+          unsent.incrementAndGet();
+          var _ =
+              slow.defer(
+                  () -> {
+                    free.join();
+                    fewest.accumulateAndGet(unsent.decrementAndGet(), Math::min);
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+                  });
+        };
+    for (int step = 0; step < 100; step++) {
+      write.run();
+    }
+    Thread fsync = Thread.ofPlatform().start(() -> slow.awaitFewDeferred(Duration.ofMillis(10)));
+    free.complete(true);
+    for (int step = 0; step < 2_000 && fsync.isAlive(); step++) {
+      write.run();
+      Thread.sleep(1);
+    }
+
+    assertThat(fsync.isAlive()).isFalse();
+    assertThat(fewest).hasValueLessThanOrEqualTo(2 * DiskTurns.FEW + 2);
+  }
+
+  private Duration waitOfDeferredStepAfterASlowOne() {
+    Stopwatch wait = Stopwatch.createUnstarted();
+    steps.add(
+        turns.send(
+            () -> {
+              Uninterruptibles.sleepUninterruptibly(DiskTurns.LONGEST_REST);
+              wait.start();
+            }));
+    steps.add(turns.defer(wait::stop));
+    order();
+    return wait.elapsed();
   }
 
   /** Queues a deferred step for each d, and a usual one for each U. */
