@@ -18,9 +18,11 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Replica;
 import winnow.cluster.ledger.Round;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.RowWrite;
@@ -161,6 +163,48 @@ class BacklogTest {
     var written = ingest.write(0, createTable(world, ledger), Batch.of(LongColumn.of(new long[3])));
     world.runFor(1000);
     assertThat(written).isCompletedWithValue(3L);
+  }
+
+  @Test
+  void aLargeStatementAwaitsItsVerdictsButNotTheirCommit() {
+    keysPerMilli = 100;
+    World world =
+        new World(1, new Settings(Map.of()), (host, real) -> start(host, new Slow(host, real)));
+    Ledger ledger = world.addNodes(1).getFirst().ledger();
+    Table table = createTable(world, ledger);
+    var written = ingest.write(0, table, Batch.of(LongColumn.of(new long[100_000])));
+
+    world.runUntil(written::isDone, 10_000);
+    assertThat(written).isCompletedWithValue(100_000L);
+    assertThat(world.nowMillis()).isBetween(busyUntilMillis, busyUntilMillis + 20);
+    assertThat(ledger.state().watermark()).isZero();
+    world.runFor(2 * Slow.COMMIT_MILLIS);
+    assertThat(ledger.state().watermark()).isEqualTo(100_000);
+  }
+
+  private record Slow(int self, Replica replica, Loop disk, Ledger real) implements Ledger {
+    static final long COMMIT_MILLIS = 200;
+
+    Slow(SimHost host, Ledger real) {
+      this(real.self(), real.replica(), host.loop("slow-disk"), real);
+    }
+
+    @Override
+    public int leader() {
+      return real.leader();
+    }
+
+    @Override
+    public CompletableFuture<LedgerState> read() {
+      return real.read();
+    }
+
+    @Override
+    public CompletableFuture<Long> propose(Command command) {
+      CompletableFuture<Command> synced = new CompletableFuture<>();
+      disk.after(COMMIT_MILLIS, () -> synced.complete(command));
+      return synced.thenCompose(real::propose);
+    }
   }
 
   private static Table createTable(World world, Ledger ledger) {
