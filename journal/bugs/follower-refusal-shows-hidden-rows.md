@@ -7,9 +7,9 @@ A position that was sought by key told whether a hidden key had expired, and its
 
 **Cause.** The check computes a position from one side of a join, before the join hides any row. Its second search read the key index and `keys.t`, which no view's grant covers.
 
-**Fix.** For a table that the role may not read, only a scalar subquery is run. Any other position there is refused whatever the rows are, and so is a key that finds no visible row.
+**Fix.** A position from a table that the role may not read is refused, whatever the rows are.
 Leaving the number out of the message was dropped, since comparisons could still probe by whether the error comes. Skipping the check would let such a job miss rows silently.
 
-**Open.** A scalar subquery that is a view's own column is computed even if the view shows the role no row.
+The first fix still ran scalar subqueries. One that was a view's own column was then computed, and named, even if the view showed the role no row.
 
-**Tests.** `ExpiryTest.aFollowersRefusalTellsNothing…`, `aRoleFollowsAView…` and `aRefusalDoesNotNameATotal…`.
+**Tests.** `ExpiryTest.aFollowersRefusalTellsNothing…` and `aRoleFollowsAView…`.

@@ -19,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
@@ -415,20 +414,16 @@ class ExpiryTest {
               "work WHERE seq >= at AND name = 'Secret'",
               "work WHERE seq >= at AND name = 'absent'",
               "mine WHERE seq > (SELECT seq FROM mine WHERE id = 7)",
-              "mine WHERE seq > (SELECT seq FROM mine WHERE id = -7)")) {
+              "mine WHERE seq > (SELECT seq FROM mine WHERE id = -7)",
+              "ids WHERE seq > (SELECT max(id + 0 * seq) FROM ids WHERE id < 800)",
+              "no_rows WHERE seq >= at",
+              "no_rows WHERE seq - at >= 0",
+              "mine WHERE seq >= (SELECT max(at) FROM work)",
+              "behind")) {
         assertThatThrownBy(() -> rows(clerk, "SELECT * FROM " + rows), rows)
             .hasFieldOrPropertyWithValue("SQLState", EXPIRED)
             .hasMessageContaining("only rows that a view hides could tell");
       }
-      String ofExpiredKeys = "SELECT max(id + 0 * seq) FROM ids WHERE id < 800";
-      assertThat(rows(clerk, "SELECT * FROM ids WHERE seq > (" + ofExpiredKeys + ")")).isEmpty();
-    }
-  }
-
-  @Test
-  void aRefusalDoesNotNameATotalOfAViewThatShowsNoRow() throws Exception {
-    try (Connection clerk = clerkWithViews()) {
-      KnownBug.shows("_seq 777", () -> rows(clerk, "SELECT * FROM no_rows WHERE seq >= at"));
     }
   }
 
@@ -439,13 +434,11 @@ class ExpiryTest {
           List.of(
               "mine WHERE seq >= #",
               "mine, own_jobs WHERE seq >= at AND at = #",
-              "mine WHERE seq >= (SELECT max(at) - 2000 + # FROM work)",
-              "mine WHERE seq > (SELECT seq FROM ids WHERE id = # - 99)")) {
+              "mine WHERE seq >= (SELECT max(at) - 2100 + # FROM own_jobs)")) {
         refused(EXPIRED, clerk, "SELECT id FROM " + rows.replace("#", "100"));
         assertThat(rows(clerk, "SELECT id FROM " + rows.replace("#", "2100")))
             .containsExactly("2002");
       }
-      refused(EXPIRED, clerk, "TABLE behind");
     }
   }
 

@@ -53,11 +53,6 @@ record StartPositions(Query query) {
     if (source == null) {
       return first instanceof Expr.Literal(Datum.Word(long seq), _) ? seq : 0;
     }
-    // One side of a view's join has rows that the view leaves out, and no refusal may tell of
-    // those.
-    if (!isOneTotal(source) && !mayRead(source)) {
-      throw ExpiredRows.positionIsHidden();
-    }
     Expr seq = new Expr.Ref(0, Type.INT8);
     Plan starts =
         new Plan.Filter(new Plan.Project(source, List.of(first)), call(">", seq, number(0)));
@@ -85,10 +80,6 @@ record StartPositions(Query query) {
             .mapToObj(at -> Expr.Literal.of(row.column(at), 0, types.get(at)))
             .toList());
     return position.substitute(columns::get);
-  }
-
-  private boolean mayRead(Plan plan) {
-    return Plans.tables(plan).stream().allMatch(query.context().mayRead()::test);
   }
 
   private static boolean isOneTotal(Plan plan) {
@@ -125,11 +116,8 @@ record StartPositions(Query query) {
     BytesColumn key = onlyKey(scan);
     long seq = KeyLookup.ABSENT;
     if (key != null) {
-      if (!mayRead(scan)) {
-        throw ExpiredRows.positionIsHidden();
-      }
       seq = query.winnersEver(scan, key).seqs()[0];
-    } else if (mayRead(position) && readsOnlyKeyAndNumber(scan)) {
+    } else if (readsOnlyKeyAndNumber(scan)) {
       long start = firstNumber(withExpiredWinners(position, scan));
       seq = start > 0 ? Math.min(start, floor - 1) : seq;
     }
@@ -168,7 +156,11 @@ record StartPositions(Query query) {
     return keys != null && keys.size() == 1 ? keys : null;
   }
 
+  /** A part of a view may have rows that the view leaves out, and no refusal may tell of those. */
   private @Nullable Batch firstRow(Plan plan) {
+    if (!Plans.tables(plan).stream().allMatch(query.context().mayRead()::test)) {
+      throw ExpiredRows.positionIsHidden();
+    }
     try (Batches rows = query.run(new PlanSplitter(query, true).split(query.bound(plan)))) {
       return rows.next();
     } catch (WinnowException failure) {

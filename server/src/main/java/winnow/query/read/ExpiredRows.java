@@ -48,7 +48,7 @@ public final class ExpiredRows {
     return new WinnowException(
         RowFloor.EXPIRED,
         "this read may start among expired rows, and only rows that a view hides could tell",
-        "Give the position as a number, or as a scalar subquery that finds one.");
+        "Give the position as a number, or take it from a table that this role may read.");
   }
 
   /**
