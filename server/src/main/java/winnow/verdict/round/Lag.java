@@ -1,7 +1,7 @@
 package winnow.verdict.round;
 
 import java.util.ArrayDeque;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.Ledger;
@@ -12,22 +12,26 @@ import winnow.cluster.ledger.Stamp;
  * The watermark's age: how long the oldest numbered row has waited for its verdict.
  *
  * <p>A node that follows the ledger times each round by its own clock. One that has just started,
- * been paused or been cut off learns of rounds late, and goes by the leader's stamps. Only then can
- * a wrong time of day show in the age.
+ * been paused or been cut off learns of rounds late, as all do of a lost leader's last ones. It
+ * then goes by the leader's stamps. Only then can a wrong time of day show in the age.
  */
 public final class Lag {
   private record Numbered(long endSeq, long atMillis) {}
 
-  private static final long CAUGHT_UP = Long.MAX_VALUE;
   private static final long TICK_MILLIS = 500;
 
   /** How long after an absence the rounds that arrive may be old ones. */
   private static final long CATCHING_UP_MILLIS = 2000;
 
+  /** The most that an election is taken to have hidden a round for. */
+  private static final long ELECTION_MILLIS = 4000;
+
   private final Host host;
   private final Ledger ledger;
   private final ArrayDeque<Numbered> waiting = new ArrayDeque<>();
-  private volatile long oldestMillis = CAUGHT_UP;
+  private volatile @Nullable Numbered oldest;
+  private volatile long electedAtMillis;
+  private int leader;
   private long inTouchAtMillis;
   private long absentSinceMillis = Long.MIN_VALUE;
   private long catchingUpUntilMillis;
@@ -37,6 +41,8 @@ public final class Lag {
     this.ledger = ledger;
     inTouchAtMillis = host.nowMillis();
     catchingUpUntilMillis = inTouchAtMillis + CATCHING_UP_MILLIS;
+    leader = ledger.leader();
+    electedAtMillis = inTouchAtMillis;
     observe(ledger.state());
     ledger.replica().subscribe(Runnable::run, this::observe);
     host.loop("lag").every(TICK_MILLIS, this::noteAbsence);
@@ -44,8 +50,15 @@ public final class Lag {
 
   /** As seen from this node. Safe from any thread. */
   public long millis() {
-    long oldest = oldestMillis;
-    return oldest == CAUGHT_UP ? 0 : host.nowMillis() - oldest;
+    Numbered first = oldest;
+    if (first == null) {
+      return 0;
+    }
+    long at = first.atMillis;
+    if (Math.abs(at - electedAtMillis) < CATCHING_UP_MILLIS) {
+      at = stampedMillis(ledger.state(), first.endSeq, at - ELECTION_MILLIS, at);
+    }
+    return host.nowMillis() - at;
   }
 
   private synchronized void noteAbsence() {
@@ -57,8 +70,13 @@ public final class Lag {
       }
       catchingUpUntilMillis = now + CATCHING_UP_MILLIS;
     }
-    if (ledger.leader() != Network.NOBODY) {
+    int known = ledger.leader();
+    if (known != Network.NOBODY) {
       inTouchAtMillis = now;
+      if (known != leader) {
+        leader = known;
+        electedAtMillis = now;
+      }
     }
   }
 
@@ -69,7 +87,7 @@ public final class Lag {
     while (!waiting.isEmpty() && waiting.getFirst().endSeq <= state.watermark()) {
       waiting.remove();
     }
-    oldestMillis = waiting.isEmpty() ? CAUGHT_UP : waiting.getFirst().atMillis;
+    oldest = waiting.peekFirst();
   }
 
   private void note(LedgerState state, long endSeq) {
@@ -80,13 +98,19 @@ public final class Lag {
 
   private long numberedAtMillis(LedgerState state, long endSeq) {
     long now = host.nowMillis();
-    List<Stamp> stamps = now < catchingUpUntilMillis ? state.timeline().recent() : List.of();
-    for (Stamp stamp : stamps) {
+    return now < catchingUpUntilMillis ? stampedMillis(state, endSeq, absentSinceMillis, now) : now;
+  }
+
+  /**
+   * When the leader's stamps say that rows were numbered, by this node's clock and within bounds.
+   */
+  private long stampedMillis(LedgerState state, long endSeq, long earliest, long latest) {
+    for (Stamp stamp : state.timeline().recent()) {
       if (stamp.endSeq() >= endSeq) {
-        long stamped = now - (host.wallMillis() - stamp.lastMillis());
-        return Math.clamp(stamped, absentSinceMillis, now);
+        long stamped = host.nowMillis() - (host.wallMillis() - stamp.lastMillis());
+        return Math.clamp(stamped, earliest, latest);
       }
     }
-    return now;
+    return latest;
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -30,7 +31,12 @@ import winnow.cluster.ledger.Timeline;
 @Timeout(30)
 @Tag("alone")
 class LagTest {
-  private record Following(int self, int leader, Replica replica) implements Ledger {
+  private record Following(int self, AtomicInteger led, Replica replica) implements Ledger {
+    @Override
+    public int leader() {
+      return led.get();
+    }
+
     @Override
     public CompletableFuture<LedgerState> read() {
       return fail();
@@ -42,6 +48,7 @@ class LagTest {
     }
   }
 
+  private final AtomicInteger leader = new AtomicInteger(1);
   private Machine host;
   private Ledger ledger;
 
@@ -54,7 +61,7 @@ class LagTest {
             new Settings(Map.of()),
             new SimpleMeterRegistry(),
             _ -> {});
-    ledger = new Following(2, 1, new Replica(host.loop("ledger")));
+    ledger = new Following(2, leader, new Replica(host.loop("ledger")));
   }
 
   @AfterEach
@@ -71,14 +78,28 @@ class LagTest {
 
   @Test
   void aLeadersWrongClockDoesNotAgeRowsThatThisNodeSawNumbered() throws InterruptedException {
+    assertThat(ageOfRowsFrom(1, 3_600_000)).isLessThan(20_000);
+  }
+
+  @Test
+  void rowsThatOnlyTheNextLeaderTellsOfAreAsOldAsTheirStamp() throws InterruptedException {
+    assertThat(ageOfRowsFrom(3, 3000)).isBetween(2990L, 20_000L);
+  }
+
+  @Test
+  void aNewLeadersWrongClockAgesRowsByNoMoreThanAnElection() throws InterruptedException {
+    assertThat(ageOfRowsFrom(3, 3_600_000)).isLessThan(20_000);
+  }
+
+  private long ageOfRowsFrom(int announcer, long stampAgeMillis) throws InterruptedException {
     Lag lag = new Lag(host, ledger);
     Thread.sleep(2100);
-    numberRowsAt(host.wallMillis() - 3_600_000);
+    leader.set(announcer);
+    numberRowsAt(host.wallMillis() - stampAgeMillis);
     while (lag.millis() == 0) {
       Thread.sleep(5);
     }
-
-    assertThat(lag.millis()).isLessThan(20_000);
+    return lag.millis();
   }
 
   private void numberRowsAt(long wallMillis) {
