@@ -26,6 +26,7 @@ class AmendmentsPageTest {
     try (EmbeddedNode node = EmbeddedNode.start(folder);
         Connection db = node.connect(0)) {
       String close = "";
+      String sql = "";
       int answers = 0;
       for (MatchResult step :
           BLOCK
@@ -33,7 +34,7 @@ class AmendmentsPageTest {
               .results()
               .flatMap(block -> STATEMENT.matcher(block.group(1)).results())
               .toList()) {
-        String sql = step.group(1).replace(":close", close);
+        sql = step.group(1).replace(":close", close);
         if (!step.group(2).equals(";")) {
           close = rows(db, sql).getFirst();
         } else if (step.group(3) == null) {
@@ -44,6 +45,11 @@ class AmendmentsPageTest {
         }
       }
       assertThat(answers).isGreaterThanOrEqualTo(3);
+
+      execute(db, "ALTER TABLE events EXPIRE BEFORE " + close);
+      assertThat(rows(db, "SELECT sum(unknown) FROM (" + sql + ") changes"))
+          .as("the page's last query, once the first versions of T1 and T2 have expired")
+          .containsExactly("2");
     }
   }
 }
