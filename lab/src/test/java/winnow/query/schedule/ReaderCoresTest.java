@@ -15,14 +15,17 @@ class ReaderCoresTest {
   private final World world = new World(1, new Settings(Map.of()), (_, _) -> {});
   private final SimNode node = world.addNodes(1).getFirst();
   private int machineCores = 16;
+  private long heapBytes = 1L << 30;
   private final ReaderCores cores =
       new ReaderCores(
           Reflection.newProxy(
               Host.class,
               (_, method, arguments) ->
-                  method.getName().equals("cores")
-                      ? machineCores
-                      : method.invoke(node.host(), arguments)),
+                  switch (method.getName()) {
+                    case "cores" -> machineCores;
+                    case "memoryBytes" -> heapBytes;
+                    default -> method.invoke(node.host(), arguments);
+                  }),
           node.ledger());
 
   @Test
@@ -54,6 +57,15 @@ class ReaderCoresTest {
     assertThat(threadsAfterRunning(25)).isEqualTo(2);
     assertThat(threadsAfterRunning(50)).isEqualTo(1);
     assertThat(threadsAfterRunning(95)).isEqualTo(1);
+  }
+
+  @Test
+  void aSmallHeapGetsNoThreadsBeyondTheCores() {
+    machineCores = 1;
+    heapBytes = 256 << 20;
+    assertThat(threadsAfterRunning(10)).isEqualTo(1);
+    machineCores = 2;
+    assertThat(threadsAfterRunning(10)).isEqualTo(2);
   }
 
   private int threadsAfterRunning(int percent) {

@@ -25,6 +25,9 @@ public final class ReaderCores {
   /** On a busy node of one core, a single thread gets only about a tenth of it. */
   private static final int THREADS_ON_SMALL_MACHINE = 4;
 
+  /** With less, threads beyond the cores fill the heap, and queries are refused. */
+  private static final long HEAP_PER_THREAD = 256 << 20;
+
   private final Host host;
   private final Ledger ledger;
   private final LongAdder cpuMicros = new LongAdder();
@@ -80,7 +83,8 @@ public final class ReaderCores {
     if (wallMillis.sum() >= SAMPLE_MILLIS / 2) {
       double running = cpuMicros.sumThenReset() / 1000.0 / (double) wallMillis.sumThenReset();
       // Threads that wait for cores get less than one each, so it takes more of them to get half.
-      int most = Math.max(own, THREADS_ON_SMALL_MACHINE / nodes);
+      int affordable = (int) (host.memoryBytes() / HEAP_PER_THREAD);
+      int most = Math.max(own, Math.min(THREADS_ON_SMALL_MACHINE / nodes, affordable));
       int forHalf = (int) Math.min(most, Math.ceil(own / 2.0 / running));
       besideFeeds =
           running >= UNHINDERED
