@@ -35,7 +35,7 @@ Up to four threads on a small machine. They keep promise 5 for the tail, and cut
 They may also slow the first reports, since the compiler then gets less of the core: two runs of three took twice as long as with one thread. That was not traced.
 
 Each thread needs 256 MB of heap. Without that rule, a one-core node of `256m`, with three clients of heavy queries beside 60,000 rows/s, refused 4 of 23 for a full heap.
-With one thread it refused none of 26.
+With one thread it refused 4 of 67. With nine clients, in one run each, it was 17 of 31 against 9 of 26. A node of `2g` refused none either way.
 
 The higher rank gave the tail more slack, but its load had four elections where the others had one or two. Clusters of hundreds needed the ledger to come
 first, and could not be tried again. A wider line for wide reads lengthened every queue under the flood, as it did on [495 machines](whole-cluster.md).
