@@ -12,7 +12,7 @@ trap '"$winnow" cluster down --dir "$dir" >/dev/null; rm -rf "$dir"' EXIT
 # The index has so little memory that a few thousand keys make a run on the disk.
 up() {
   "$winnow" cluster up --nodes 3 --dir "$dir" --port 29100 --memory 512m --set extent.rows=1000 \
-    --set index.checkpointMillis=200 --set index.memoryBytes=100000 "$@"
+    --set index.checkpointMillis=200 --set index.memoryBytes=100000 --set expiry.graceMillis=1000 "$@"
 }
 
 sql() {
@@ -65,6 +65,30 @@ RESET TIME ZONE;
 SQL
 }
 
+# Amendments, cancels and late versions under a materialized view. Of three days' rows, the first's
+# keys are spent, the second's stay in stubs, and the third is whole. The names begin with PREFIX.
+age() {
+  cat <<SQL
+CREATE TABLE $1_events (id int, version int, cancelled boolean, account int, quantity bigint,
+  PRIMARY KEY (id, version)) WITH (version_column = version, cancel_column = cancelled);
+INSERT INTO $1_events SELECT n, 1, false, n % 2, n FROM generate_series(1, 2000) n;
+CREATE MATERIALIZED VIEW $1_positions AS
+  SELECT account, count(*), sum(quantity), max(quantity) FROM latest.$1_events GROUP BY account;
+\\! sleep 4
+INSERT INTO $1_events SELECT n, 3, n % 20 = 0, 0, -n FROM generate_series(10, 2000, 10) n;
+INSERT INTO $1_events SELECT n, 2, false, 0, 0 FROM generate_series(50, 2000, 50) n;
+CREATE TABLE $1_fills (day date, id int, note text, PRIMARY KEY (day, id));
+INSERT INTO $1_fills SELECT '2020-01-01', n, md5(n::text) FROM generate_series(1, 1000) n;
+ALTER TABLE $1_fills CLOSE day BEFORE '2020-01-02';
+INSERT INTO $1_fills SELECT '2020-01-02', n % 900, md5(n::text) FROM generate_series(1, 1000) n;
+SELECT watermark() AS floor \\gset
+INSERT INTO $1_fills SELECT '2020-01-03', n, md5(n::text) FROM generate_series(1, 1000) n;
+ALTER TABLE $1_fills EXPIRE BEFORE :floor;
+ALTER TABLE $1_fills SET (retention = '900 years', close_column = day, close_after = '900 years');
+\\! sleep 15
+SQL
+}
+
 # Takes advisory lock KEY until the nodes stop. Another connection waits for it, and gives up.
 lock() {
   sql -c "SELECT pg_advisory_lock($1)" -c '\! sleep 60' >/dev/null &
@@ -95,6 +119,7 @@ lock 1
   echo "CREATE TABLE many_keys (id int PRIMARY KEY);"
   echo "INSERT INTO many_keys SELECT generate_series(1, 10000);"
   define snap
+  age snap
   # These leave an open extent with losers in the last snapshot.
   printf 'INSERT INTO many_keys VALUES (%d);\n' {1..10}
 } | store
@@ -109,6 +134,9 @@ lock 2
   echo "CREATE VIEW late AS SELECT 1; DROP VIEW late;"
   echo "CREATE VIEW late AS SELECT count(*) FROM kept WHERE id > 2400; GRANT SELECT ON late TO auditor;"
   define log
+  echo "CREATE TABLE log_large (id int PRIMARY KEY, body text);"
+  echo "INSERT INTO log_large SELECT n, repeat((n % 10)::text, 20000) FROM generate_series(1, 1000) n;"
+  age log
   echo "ALTER CLUSTER SET TOLERATE 2;"
 } | store
 mkdir -p lab/src/test/released{,-backups}

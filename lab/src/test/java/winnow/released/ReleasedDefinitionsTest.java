@@ -3,7 +3,6 @@ package winnow.released;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Comparator.comparingInt;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.released.ReleasedFiles.BACKUPS;
 import static winnow.released.ReleasedFiles.RELEASED;
 
@@ -19,31 +18,34 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import winnow.cluster.raft.StoredLedger;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
 /**
- * Release 0.5.0 made every kind of definition twice. Those named {@code snap_*} are in the ledger's
- * last snapshot, and those named {@code log_*} in the entries after it.
+ * Each release since 0.5.0 made every kind of definition twice. Those named {@code snap_*} are in
+ * the ledger's last snapshot, and those named {@code log_*} in the entries after it.
  */
 class ReleasedDefinitionsTest {
-  private static final String ARCHIVE = "0.5.0.tar.gz";
-  private static final List<String> PREFIXES = List.of("snap", "log");
+  private static final String OF_050 = "0.5.0.tar.gz";
+  static final List<String> ARCHIVES = List.of(OF_050, "0.6.0.tar.gz");
 
   @TempDir Path dir;
 
-  @Test
+  @ParameterizedTest
+  @FieldSource("ARCHIVES")
   @Timeout(300)
-  void theFolderKeepsItsDefinitionsAlsoThroughANewSnapshot() throws Exception {
-    ReleasedFiles.unpack(RELEASED.resolve(ARCHIVE), dir);
+  void theFolderKeepsItsDefinitionsAlsoThroughANewSnapshot(String archive) throws Exception {
+    ReleasedFiles.unpack(RELEASED.resolve(archive), dir);
     int released = ReleasedFiles.index(lastSnapshot());
     for (int start = 0; start < 2; start++) {
       try (ProcessCluster cluster = ProcessCluster.start(dir, 3, "ledger.snapshot_entries=10");
           Connection connection = cluster.connect(1)) {
-        for (String prefix : PREFIXES) {
-          checkDefinitions(cluster, prefix);
-          Named admin = new Named(connection, prefix);
+        for (String prefix : PrefixedSql.PREFIXES) {
+          checkDefinitions(cluster, archive, prefix);
+          PrefixedSql admin = new PrefixedSql(connection, prefix);
           admin.gives(
               "SELECT topic, table_name FROM sys.subscriptions WHERE name = '@_feed'",
               "trades|@_moved");
@@ -65,21 +67,22 @@ class ReleasedDefinitionsTest {
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @FieldSource("ARCHIVES")
   @Timeout(300)
-  void theBackupRestoresItsDefinitions() throws Exception {
-    ReleasedFiles.unpack(BACKUPS.resolve(ARCHIVE), dir);
+  void theBackupRestoresItsDefinitions(String archive) throws Exception {
+    ReleasedFiles.unpack(BACKUPS.resolve(archive), dir);
     try (ProcessCluster node = ProcessCluster.start(dir.resolve("new"), 1)) {
       node.winnow("restore", dir.resolve("backup").toString(), "--url=" + node.endpoints().url());
-      for (String prefix : PREFIXES) {
-        checkDefinitions(node, prefix);
+      for (String prefix : PrefixedSql.PREFIXES) {
+        checkDefinitions(node, archive, prefix);
       }
     }
   }
 
   @Test
-  void theFolderHoldsThemInASnapshotAndInEntriesAfterIt() throws IOException {
-    ReleasedFiles.unpack(RELEASED.resolve(ARCHIVE), dir);
+  void theFolderOf050HoldsThemInASnapshotAndInEntriesAfterIt() throws IOException {
+    ReleasedFiles.unpack(RELEASED.resolve(OF_050), dir);
     assertThat(Files.readString(lastSnapshot(), ISO_8859_1))
         .contains("view/snap_sum", "role/snap_user", "kafka/snap_feed", "lock/1")
         .doesNotContain("log_", "lock/2");
@@ -108,9 +111,10 @@ class ReleasedDefinitionsTest {
         comparingInt(ReleasedFiles::index));
   }
 
-  private static void checkDefinitions(ProcessCluster cluster, String prefix) throws SQLException {
+  private static void checkDefinitions(ProcessCluster cluster, String archive, String prefix)
+      throws SQLException {
     try (Connection connection = cluster.connect(0)) {
-      Named admin = new Named(connection, prefix);
+      PrefixedSql admin = new PrefixedSql(connection, prefix);
       admin.gives("TABLE @_first", "7", "8", "9");
       admin.gives(
           "SELECT id, balance, coalesce(total, '-') FROM @_moved",
@@ -118,7 +122,9 @@ class ReleasedDefinitionsTest {
           "2|20|-",
           "3|30|added");
       admin.gives("SELECT id, total FROM @_rows", "1|10", "2|20", "3|30");
-      admin.gives("SELECT name FROM sys.views WHERE name LIKE '@%'", "@_rows", "@_sum", "@_zoned");
+      admin.gives(
+          "SELECT name FROM sys.views WHERE name LIKE '@%' AND NOT materialized",
+          "@_rows", "@_sum", "@_zoned");
       admin.gives("SELECT name FROM sys.roles WHERE name LIKE '@%'", "@_group", "@_user");
       admin.gives(
           "SELECT relation, role, privilege FROM sys.grants WHERE relation LIKE '@%'",
@@ -128,13 +134,18 @@ class ReleasedDefinitionsTest {
           Sql.number(connection, "SELECT max(_seq) + 1 FROM " + prefix + "_moved WHERE id < 3");
       Sql.execute(connection, "SET winnow.as_of = " + early);
       admin.gives("SELECT balance FROM @_moved", "10", "20");
-      admin.refuses("SELECT total FROM @_moved", "22023");
-      admin.refuses("TABLE @_first", "22023");
+      if (archive.equals(OF_050)) {
+        admin.refuses("SELECT total FROM @_moved", "22023");
+        admin.refuses("TABLE @_first", "22023");
+      } else {
+        admin.gives("SELECT total FROM @_moved", "10", "20");
+        admin.gives("TABLE @_first", "1|10", "2|20");
+      }
       admin.refuses("TABLE @_sum", "22023");
     }
     String url = cluster.endpoints().jdbcUrl(0);
     try (Connection connection = DriverManager.getConnection(url, prefix + "_user", "kept")) {
-      Named user = new Named(connection, prefix);
+      PrefixedSql user = new PrefixedSql(connection, prefix);
       user.gives("SELECT current_user", "@_user");
       user.gives("SHOW statement_timeout", "30s");
       user.gives("TABLE @_sum", "60");
@@ -142,22 +153,6 @@ class ReleasedDefinitionsTest {
       user.refuses("TABLE @_moved", "42501");
       user.refuses("INSERT INTO @_first VALUES (7)", "42501");
       Sql.execute(connection, "INSERT INTO " + prefix + "_moved VALUES (1, 11)");
-    }
-  }
-
-  /** Runs statements in which {@code @} stands for the prefix. */
-  private record Named(Connection connection, String prefix) {
-    void gives(String query, String... rows) throws SQLException {
-      assertThat(Sql.rows(connection, query.replace("@", prefix)))
-          .as("%s, of %s", query, prefix)
-          .map(row -> row.replace(prefix, "@"))
-          .containsExactlyInAnyOrder(rows);
-    }
-
-    void refuses(String statement, String state) {
-      assertThatThrownBy(() -> Sql.execute(connection, statement.replace("@", prefix)), statement)
-          .isInstanceOfSatisfying(
-              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(state));
     }
   }
 }

@@ -27,6 +27,10 @@ class ReleasedStubsTest {
     assertThat(disk.list("segments")).isNotEmpty();
     for (String name : Iterables.limit(disk.list("segments"), 10)) {
       try (Segment segment = Segment.open(disk.open("segments/" + name))) {
+        if (segment.isStub()) {
+          segment.verify();
+          continue;
+        }
         for (int[] column = {0}; column[0] < segment.columnCount(); column[0]++) {
           DiskFile file = disk.create("stub");
           segment.writeStub(List.of(column[0]), file);

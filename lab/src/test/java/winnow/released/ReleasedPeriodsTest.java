@@ -1,0 +1,78 @@
+package winnow.released;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.released.ReleasedFiles.BACKUPS;
+import static winnow.released.ReleasedFiles.RELEASED;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.cluster.Sql;
+
+/** Release 0.6.0 kept versions, materialized views, expired rows and closed periods. */
+class ReleasedPeriodsTest {
+  private static final String ARCHIVE = "0.6.0.tar.gz";
+
+  @TempDir Path dir;
+
+  @Test
+  @Timeout(300)
+  void theFolderKeepsItsLatestRowsExpiredKeysAndClosedPeriods() throws Exception {
+    ReleasedFiles.unpack(RELEASED.resolve(ARCHIVE), dir);
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3)) {
+      check(cluster);
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void theBackupRestoresThem() throws Exception {
+    ReleasedFiles.unpack(BACKUPS.resolve(ARCHIVE), dir);
+    try (ProcessCluster node = ProcessCluster.start(dir.resolve("new"), 1)) {
+      node.winnow("restore", dir.resolve("backup").toString(), "--url=" + node.endpoints().url());
+      check(node);
+    }
+  }
+
+  private static void check(ProcessCluster cluster) throws Exception {
+    try (Connection connection = cluster.connect(0)) {
+      for (String prefix : PrefixedSql.PREFIXES) {
+        checkVersions(new PrefixedSql(connection, prefix));
+        checkPeriods(new PrefixedSql(connection, prefix));
+      }
+      assertThat(Sql.rows(connection, "SELECT count(*), sum(length(body)) FROM log_large"))
+          .containsExactly("1000|20000000");
+    }
+    cluster.winnow("verify", "--url=" + cluster.endpoints().url());
+  }
+
+  private static void checkVersions(PrefixedSql sql) throws SQLException {
+    sql.gives("SELECT version, count(*) FROM @_events GROUP BY 1", "1|2000", "2|40", "3|200");
+    sql.gives("SELECT version, count(*) FROM latest.@_events GROUP BY 1", "1|1800", "3|100");
+    sql.gives("TABLE @_positions", "0|900|700000|1998", "1|1000|1000000|1999");
+
+    sql.runs("INSERT INTO @_events VALUES (1999, 2, true, 1, 0), (10, 2, false, 0, 5000)");
+    sql.gives("TABLE @_positions", "0|900|700000|1998", "1|999|998001|1997");
+  }
+
+  private static void checkPeriods(PrefixedSql sql) throws SQLException {
+    sql.gives(
+        "SELECT expired_rows - forgotten_rows, closed_before FROM sys.tables WHERE name = '@_fills'",
+        "1000|2020-01-02");
+    sql.gives(
+        "SELECT day, count(*), count(*) FILTER (WHERE _excluded) FROM keys.@_fills GROUP BY 1",
+        "2020-01-02|1000|100",
+        "2020-01-03|1000|0");
+
+    sql.refuses("INSERT INTO @_fills VALUES ('2020-01-01', 1)", "23514");
+    sql.runs("INSERT INTO @_fills SELECT '2020-01-02', generate_series(0, 900)");
+    sql.gives(
+        "SELECT day, count(*), count(*) FILTER (WHERE note = md5(id::text)) FROM @_fills GROUP BY 1",
+        "2020-01-02|1|0",
+        "2020-01-03|1000|1000");
+  }
+}
