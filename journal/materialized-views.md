@@ -81,5 +81,7 @@ A step that is held up leaves more rows for the next. Nothing was tried against 
 | 5 nodes at a quarter of that rate, seed 223922015 | The other 14, from `rolling_restart` on | Passed. Keepers gave 95%. |
 | 40 nodes of 256 MB, seed 231467349 | `delete_files`, `full_election`, `voter_change`, `split`, `kill_all` | Passed. Keepers gave 89%. |
 
+[Later runs](amendments.md#under-faults) cover the other faults on 40 nodes.
+
 For some minutes the main branch had wrong views of `latest`. The check of a view's shape listed the modes that it refused, so the new mode
 passed before steps could subtract. It now lists those that it takes.

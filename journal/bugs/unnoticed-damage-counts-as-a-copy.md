@@ -18,6 +18,6 @@ Repair's 1 s is too little for wide rows on a slow disk, and every attempt would
 
 **Tests.** `RetirementTest`, `RetireNodeTest` and `ReplacementsTest`.
 
-**Cost.** A replacement waits for as much reading as the member held. A node that joins through several seeds starts a check on each.
+**Cost.** A replacement waits for as much reading as the member held. A node's seeds [share one check](emptied-node-joins-late.md).
 
 **Limits.** The page cache may answer for a disk whose own bytes are damaged.
