@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * Safe from any thread.
  *
  * <p>Deferred steps sit out a quick disk's slow spell. If that outlasts their room or an fsync's
- * patience, they are repaid: they go first, and their writers may add only one for every two sent.
+ * patience, they are repaid: they go first, and their writers may add fewer than are sent.
  */
 final class DiskTurns {
   /** A step that takes longer has stood in the disk's queue, as the feeds' fsyncs then do. */
@@ -32,6 +32,11 @@ final class DiskTurns {
   static final int STEPS_OF_QUICK_DISK = 16;
 
   private static final int TURNS_PER_USUAL_WHILE_REPAYING = 3;
+
+  /**
+   * It leaves judging half of the disk's steps. With a third, feeds fell behind in a long spell.
+   */
+  private static final double REPAID_PER_STEP = 0.25;
 
   /** An fsync may send so many deferred steps at once. */
   static final int FEW = 3;
@@ -159,7 +164,7 @@ final class DiskTurns {
         timesFew++;
         repaying = false;
       }
-      room = repaying ? room - 0.5 : mostDeferred;
+      room = repaying ? room - REPAID_PER_STEP : mostDeferred;
       return step;
     } finally {
       monitor.leave();

@@ -61,6 +61,19 @@ class DiskTurnsTest {
   }
 
   @Test
+  void whileTheyAreRepaidTheirWriterAddsThreeForEveryFourSent() throws InterruptedException {
+    CompletableFuture<Boolean> fourthEnds = new CompletableFuture<>();
+    queue("ddd");
+    steps.add(turns.defer(fourthEnds::join));
+    queue("dddd");
+    freeIt();
+
+    assertThat(Thread.startVirtualThread(() -> queue("ddd")).join(Duration.ofSeconds(30))).isTrue();
+    assertThat(Thread.startVirtualThread(() -> queue("d")).join(Duration.ofMillis(100))).isFalse();
+    fourthEnds.complete(true);
+  }
+
+  @Test
   void aSlowStepIsFollowedByARest() {
     Stopwatch rest = Stopwatch.createUnstarted();
     steps.add(
