@@ -3,6 +3,8 @@ package winnow.rows.repair;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ final class Lots {
   private static final int TINY_AT_ONCE = 8;
 
   private static final int TINY_ROWS = 1 << 14;
+  private static final int VOLUMES_AT_ONCE = 16;
 
   private final Ledger ledger;
   private final Volumes volumes;
@@ -79,12 +82,10 @@ final class Lots {
         batch ->
             CompletableFuture.allOf(batch.stream().map(onSegment).toArray(CompletableFuture[]::new))
                 .handleAsync(note, loop);
-    return Steps.each(
-            loop,
-            archive.volumes(),
-            volume ->
-                volumes
-                    .read(volume)
+    return eachVolume(
+            archive,
+            (volume, coming) ->
+                coming
                     .thenComposeAsync(
                         list -> {
                           if (volume.lot() == lot.extent()) {
@@ -95,6 +96,20 @@ final class Lots {
                         loop)
                     .handleAsync(note, loop))
         .thenCompose(done -> failure[0] == null ? completedFuture(done) : failedFuture(failure[0]));
+  }
+
+  /** Runs the steps one after another, but fetches several volumes at once. */
+  private CompletableFuture<Boolean> eachVolume(
+      Archive archive,
+      BiFunction<Volume, CompletableFuture<SegmentList>, CompletableFuture<?>> step) {
+    return Steps.each(
+        loop,
+        Iterables.partition(archive.volumes(), VOLUMES_AT_ONCE),
+        some ->
+            Steps.each(
+                loop,
+                Maps.toMap(some, volumes::read).entrySet(),
+                each -> step.apply(each.getKey(), each.getValue())));
   }
 
   private static List<List<Holding>> batchesOf(Holding lot, SegmentList list, Archive archive) {
