@@ -1,6 +1,6 @@
 # Queries that were slower than in 0.5.0
 
-The aim was that no query is a fifth slower than in 0.5.0. **It is met only on one node with three cores.** All figures are from a busy machine, on three cores unless stated.
+The aim was that no query is a fifth slower than in 0.5.0. **It is met on one node with four cores, and missed on five cold nodes that share them.** All figures are from a busy machine: the first table's from three cores, and the others from four.
 
 ## Causes
 
@@ -17,16 +17,59 @@ Filling in long values 24 KB at a time showed no gain by itself.
 
 Making a small side spill at `exec.spillBytes` would have eased its test, but one case of `LargeJoinsTest` then took 167 s, where the others take 8.
 
+## Short scans
+
+An earlier build had eight queries at 1.21 to 1.43 on a node of 8 GB with eight cores, led by Q15, Q1 and Q17. On four cores, 8 GB alone did not bring that back. Three other things showed:
+
+- Right after a load these queries take 0.6 to 0.7 of 0.5.0's time, which still has rows in logs. On settled data they were level with it.
+- The machine's speed swings. Two runs of 0.5.0 on the same folder took 22.6 and 12.7 ms for Q15. So a level query often reads as a fifth slower.
+- The same load now leaves segments a fifth as large. A scan added a worker for each 262,144 rows of the segments that it had *begun*, so workers joined late.
+  It now takes those segments to stand for up to four times their rows, except under a LIMIT or with a sketch.
+
+Exact sums, a large part of Q1, also read four groups ahead now. The two changes were not timed apart, and their gain is near the noise. Here three nodes ran at once and
+took each query in turn, which cancels the swings. These are times over 0.5.0's in two runs:
+
+| | Q1 | Q2 | Q15 | Q17 | Q20 | Q22 |
+|---|---|---|---|---|---|---|
+| Before | 0.94, 1.00 | 1.09, 1.09 | 0.95, 1.03 | 0.89, 0.95 | 0.91, 0.93 | 0.90, 0.93 |
+| After | 0.87, 0.90 | 1.14, 1.07 | 0.87, 0.98 | 0.84, 0.91 | 0.85, 0.87 | 0.91, 0.95 |
+
+Eight cores were not timed again. A node with that many also [rehearses](rehearsal.md) after a restart, beside the first queries, in both versions.
+Two other forms of the loop that tests a join's bits, a third of Q17, gained nothing.
+
+## Long keys on a node of `256m`
+
+`count(DISTINCT)` of the 300,000 hex texts took 1.24 to 1.34 of 0.5.0's time. Each bucket spilled a second time, on the one thread that now also scans.
+
+| Time over 0.5.0's | These texts | 6 million integers | 6 million short texts |
+|---|---|---|---|
+| Buckets of 40,000 rows | 1.24 to 1.34 | 0.47 | 0.32 |
+| Buckets of 10,000 | 0.55 to 0.66 | 0.84 | 0.66 |
+
+So a lone small node gets the smaller buckets only up to 32 of them, and long keys gain nothing from it past about a million rows. Keys that are all long are also copied out at once now, which was not timed apart.
+
+## Five cold nodes
+
+In both versions, the compilers have 40 to 50% of the CPU while the first queries are timed, and half or more of the queries' time is in code that is not yet optimised. The compiling is spread
+over 1,500 methods, none with 3% of it. Freezing has ended by then. These were tried on the shop's suite, one run each. None stands out from the noise, and none was kept.
+
+| Option | Geometric mean over one run of 0.5.0 |
+|---|---|
+| None; none, with a profiler | 0.87; 1.06 |
+| One scan and exchange thread a node; two | 1.05; 0.98 |
+| Ten times the calls before the optimising compiler | 1.05 |
+| The quick compiler sooner, and no profiling in the interpreter | 0.98 |
+
+The [ahead-of-time cache](cold-start.md#the-ahead-of-time-cache-measured-and-not-used) had saved no compiling, and was not tried again.
+
 ## All 106 queries of `winnow bench shapes`
 
-The builds alternated, with `--rows 5M --trades 10M --warm 8000`, and half those trades on five nodes. A ratio is the new median over the old.
+[The manual](../docs/benchmarks.md#queries-beside-050) has the method and the figures. These 12 remain a fifth slower on five nodes:
 
-| Nodes | Runs of each | Suites' geometric means | Queries at 1.2 or more |
-|---|---|---|---|
-| One of 2 GB | 2 | 0.34 to 0.65 | None. In the worse runs, Q15 had 1.3 and a query of 2 ms 1.4. |
-| One of 8 GB on eight cores | 3; 1 of kinds and reconciliation | 0.27 to 0.96 | Q15 1.43, Q1 1.37, Q17 1.36, Q2 1.34, Q22 1.24, text groups 1.23, Q20 and words in comments 1.21 |
-| Five of 2 GB | 2; 1 new of kinds | 0.74 to 1.12 | 38, up to 2.3 |
-| The same, TPC-H alone, with `--warm 60000` | 1 | 0.66 | None. Q13 had 0.90, Q15 0.99 and Q19 0.38. |
+| Suite | New median over old |
+|---|---|
+| Shop | In list 1.70, text case 1.45, like 1.39, one day 1.36, by day 1.26, substring groups 1.23, count distinct 1.22, by hour of day 1.21 |
+| Others | One account 1.31, 600 composite keys 1.24, page by random key 1.22, Q14 1.21 |
 
-Five cold nodes on three cores are timed while they still compile, and one build's runs differ twofold. During the shop's short queries the optimising compiler
-had 33% of the CPU, against 22% in 0.5.0. After a minute, those queries were within 15% of each other. The cause on eight cores has not been sought.
+Between two single runs of 0.5.0 itself, 3 to 28 queries are a fifth slower there. But every new run was slower than every old one for in list, like, by day, count distinct and one account,
+so noise is unlikely to be all of it. Their cause was not found. With `--warm 60000`, an earlier build had no slower TPC-H query, and the shop's short ones were within 15%.
