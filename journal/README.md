@@ -32,6 +32,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The fixed cost of a statement, and what caps the unpaced rate](fixed-costs.md)
 - [One connection that awaits large statements](large-statements.md)
 - [Feeds behind a full disk queue](feeds-on-a-full-disk-queue.md)
+- [Feeds through a disk's slow spell](slow-spells.md)
 - [The tail of acknowledgements](acknowledgement-tail.md)
 - [Where the time of ingest goes](ingest-speed.md)
 - [Parsing rows](parsing-rows.md)
@@ -143,4 +144,5 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The runs behind the benchmarks of 0.3](benchmarks-0.3.md)
 - [The figures of 0.3.0](figures-0.3.md)
 - [The benchmarks of 0.4.0](benchmarks-0.4.md)
+- [The benchmarks of 0.6.0](benchmarks-0.6.md)
 - [What the fixes of 0.5.0 cost the main job](cost-of-the-fixes.md)

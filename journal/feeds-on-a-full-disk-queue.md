@@ -59,7 +59,7 @@ The tail saw every row within 1.8 s of its acknowledgement. R3 took 2.7 s at the
 Rows that were acknowledged while the indexes were cached cannot be taken back when the cache empties. The limit widens from about 200,000 keys a second
 on a node, to at most 400,000 keys, which a disk that gives 10,000 a second judges in 40 s. In the simulator, one node took a million rows a second
 and then judged 16,000. Its latest row was readable 8.0 s after its acknowledgement, against 3.2 s with the narrow limit. Asking more often cannot close this. Only the narrow limit does.
-The promise comes before the rate, so the wider limit is now behind `order.backlogWidening`, and off. The runs above had it at 8.
+The promise comes before the rate, so the wider limit is now behind `order.backlogWidening`, and off. The runs above had it at 8. [A later entry](slow-spells.md) does without it.
 
 ## Not done
 
