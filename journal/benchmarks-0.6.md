@@ -36,6 +36,15 @@ Just before [the work on slow spells](slow-spells.md), three traced runs held to
 | Baseline | 0 | 1.29 | 37.0 | 56 | 19.2 | 20 / 533 | 68 / 692 | 2,173 / 10,699 | 16 / 194 | 65 / 602 |
 | 7b5dc81a | 1 | 2.99 | 100 | 2.6 | 6.0 | 19 / 88 | 23 / 168 | 19 / 891 | 6 / 57 | 24 / 139 |
 
+On another machine, 3e448ddf then held it in **none of three** runs. That machine seemed slower: its first build took 47 s, against 29 to 38. No other version ran there,
+and no run was traced, so the code's own changes, such as 6cc97acc, are not ruled out. In the first run, 4 of 172 nettings were late too.
+
+| Cores waited, s | M rows/s | In time, % | Latest row, s | CPU | R1 | R2 | R3 | R4 | R5 |
+|---|---|---|---|---|---|---|---|---|---|
+| 131 | 2.07 | 70.4 | 27.6 | 9.2 | 40 / 418 | 58 / 520 | 49 / 5,284 | 16 / 230 | 58 / 502 |
+| 19 | 2.76 | 92.9 | 6.4 | 6.9 | 29 / 120 | 33 / 233 | 32 / 2,400 | 10 / 78 | 35 / 249 |
+| 5 | 2.72 | 91.3 | 7.3 | 7.0 | 26 / 169 | 30 / 289 | 34 / 2,165 | 9 / 79 | 35 / 285 |
+
 ## 3.5 million rows a second, counter keys
 
 `--rate 3.5M --keys venue --rows 400M --seconds 60`
