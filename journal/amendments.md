@@ -102,12 +102,14 @@ Neither remedy was tried. Longer passes need the heap that had just run out. Sen
 ## Under faults
 
 These ran `winnow promises --amendments --views --expiry --set expiry.graceMillis=2000`. The 40 nodes had 512 MB each, 12 cores in all, and seed 729602301. No answer that was checked was wrong.
-Each fault has healed on 40 nodes, but no single run has passed all 33, there or [on five](materialized-views.md#checks).
+Each fault has healed on 40 nodes, but no single run there has passed all 33.
 
 | Nodes | Faults | Rows | Reads of `latest` and its views; of the past | Reads of views that keepers gave | Result |
 |---|---|---|---|---|---|
 | 40 | All, in order | 20.3 million | 2,603; 913 | 95% | 29 healed. `THE_CLUSTER_RECOVERS` broke in `refound`, where [the emptied node joined late](bugs/emptied-node-joins-late.md). The later runs have that entry's change. |
 | 40, `extent.rows=5000` | `voter_change`, `slow_node`, `lose_index`, `refound` | 2.8 million | 388; 124 | 96% | Passed |
 | 40, `extent.rows=2000`, `--hold 60` | `lag`, `refound` | 1.5 million | 146; 56 | 94% | Passed |
+| 40, at 59d4c911 | All, in order | 20.0 million | | 95% | 32 healed, `refound` in 126 s. `THE_CLUSTER_RECOVERS` broke in `lose_index`, where [the rebuild took too long](bugs/rehearsal-beside-a-rebuild.md). |
+| 5 on 6 cores, at 59d4c911, without `--expiry` | All, in order | 15.5 million | 9,398; 3,149 | 91% | Passed |
 | 5 on 2 cores, `--rate 10000` | All, in order | | | | Stopped for lack of time after 13 had healed, and so not checked |
 | 5 on 2 cores, `--rate 5000` | `wipe`, `refound` | 1.1 million | 354; 127 | 89% | Passed |

@@ -43,3 +43,6 @@ first, and could not be tried again. A wider line for wide reads lengthened ever
 ## Not reached
 
 The first reports should take 3 s, and take 14. Under the flood R5 still falls behind, since the readers ask for more of it than the slowest machines can scan.
+
+Forty cold nodes of 1 GB that shared 17 cores, unpaced for a minute at 59d4c911, showed the tail every row within 4.7, 2.9 and 2.5 s. R3's median was 27, 7.5 and 13 s.
+In the first of those runs, over half of the reports other than look-ups took more than 5 s.

@@ -7,10 +7,10 @@ It had waited for [other holders to read the old member's rows](unnoticed-damage
 |---|---|---|
 | Each of its nine seeds ran a check of its own. | With four seeds, a copy was read four times. | Seeds pass the call on to the oldest member that is up (`Referrals`). They check by themselves if it does not answer in 12 s. |
 | The reading has the rank of upkeep, on a machine with about 20 waiting threads for each core. | In a later run, the busiest repair threads waited 30 to 60 times as long as they ran. | None |
-| To read a lot, a holder goes through every volume of its table, one after another. The run had 987 volumes, of two segments each. | From the code only. Its share was not measured. | None |
+| To read a lot, a holder goes through every volume of its table, one after another. The run had 987 volumes, of two segments each. | From the code only. Its share was not measured. | It fetches 16 at once. |
 
-**After.** Two shorter runs passed. The node served after 112 s with 338 volumes, and after 64 s with 210. So the seeds were not the whole cause, and a run as long as the first may fail again.
-Fetching several volumes at once is the next thing to try.
+**After.** With the first change alone, two shorter runs passed. The node served after 112 s with 338 volumes, and after 64 s with 210. So the seeds were not the whole cause.
+With both, a run as long as the first passed this fault, but the cluster took 126 s to be whole. So there is little slack on so few cores.
 
 **Cost.** If the oldest member answers but cannot reach any holder, the new node waits until it can. Before, any seed would do.
 
