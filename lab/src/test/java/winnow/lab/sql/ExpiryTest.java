@@ -19,6 +19,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
@@ -425,6 +426,13 @@ class ExpiryTest {
             .hasMessageContaining("only rows that a view hides could tell");
       }
     }
+  }
+
+  @Test
+  void aComparisonThatIsOnlyCountedIsNoBound() throws Exception {
+    fill();
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
+    KnownBug.shows("have expired", () -> rows(db, "SELECT count(_seq > 100) FROM t"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package winnow.node.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,9 +17,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.pcollections.TreePMap;
+import winnow.KnownBug;
 import winnow.base.host.LocalDisk;
+import winnow.base.host.Loop;
 import winnow.base.host.Machine;
 import winnow.base.host.Settings;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Order;
+import winnow.cluster.ledger.Replica;
+import winnow.cluster.ledger.Round;
 import winnow.door.session.Session;
 
 /** A node only logs a rehearsal's failure, so it is here that one shows. */
@@ -94,6 +102,33 @@ class RehearsalTest {
       closing.complete(null);
     }
     assertThat(hadFiles.join()).isTrue();
+  }
+
+  @Test
+  void noneBeginsWhileRowsAwaitTheirVerdicts() throws InterruptedException {
+    Settings large = new Settings(Map.of("judge.directNodes", "-1"));
+    try (Machine node =
+        new Machine(new LocalDisk(folder), null, large, new SimpleMeterRegistry(), broken::add)) {
+      Loop loop = node.loop("ledger");
+      MemoryLedger ledger = new MemoryLedger(1, loop, new Replica(loop));
+      number(ledger, 10);
+      Rehearsal.whenDue(node, ledger, folder);
+      Gauge rehearsing = node.meters().get("winnow.rehearsing").gauge();
+      double atFirst = rehearsing.value();
+      number(ledger, 1000);
+      while (rehearsing.value() > 0) {
+        Thread.sleep(10);
+      }
+
+      KnownBug.shows("rehearsing", () -> assertThat(atFirst).as("rehearsing").isZero());
+    }
+  }
+
+  private static void number(MemoryLedger ledger, long rows) {
+    LedgerState state = LedgerState.EMPTY.at(rows);
+    Round round = new Round(0, 0, rows, List.of(), state.keyMap());
+    LedgerState next = state.with(new Order(rows, 0, 0, 1, List.of(round), TreePMap.empty()));
+    CompletableFuture.runAsync(() -> ledger.replica().install(next), ledger.loop()).join();
   }
 
   private boolean hasOpenFiles() {
