@@ -46,3 +46,4 @@ The first reports should take 3 s, and take 14. Under the flood R5 still falls b
 
 Forty cold nodes of 1 GB that shared 17 cores, unpaced for a minute at 59d4c911, showed the tail every row within 4.7, 2.9 and 2.5 s. R3's median was 27, 7.5 and 13 s.
 In the first of those runs, over half of the reports other than look-ups took more than 5 s.
+On 32 cores, the same code showed the tail every row within 1.3, 1.1 and 1.1 s. R3's median was 3.5, 1.7 and 1.3 s, and the other reports' at most 0.7.
