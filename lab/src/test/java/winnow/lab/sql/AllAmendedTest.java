@@ -38,6 +38,8 @@ class AllAmendedTest {
         execute(
             db,
             "INSERT INTO t SELECT g, %d FROM generate_series(1, %d) g".formatted(version, TRADES));
+        // Only the writer's own read waits until its rows are readable.
+        assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(TRADES * version);
         List<Future<Long>> answers = new ArrayList<>();
         answers.add(readers.submit(() -> ask(node, "SELECT sum(v) FROM sums")));
         for (int reader = 0; reader < READERS; reader++) {
