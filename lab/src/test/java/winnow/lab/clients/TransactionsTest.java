@@ -50,14 +50,19 @@ class TransactionsTest {
     String balance = "SELECT (SELECT count(*) FROM debit) - (SELECT count(*) FROM credit)";
     long first = number(writer, "SELECT watermark()");
 
-    readWhile(
-        100,
-        i -> "INSERT INTO debit VALUES (%d); INSERT INTO credit VALUES (%d)".formatted(i, i),
-        balance,
-        0);
+    IntFunction<String> transfer =
+        i -> "INSERT INTO debit VALUES (%d); INSERT INTO credit VALUES (%d)".formatted(i, i);
+    // A number is lowered to the start of its round. Reading after each gives these one each.
+    for (int i = 1; i <= 10; i++) {
+      execute(writer, "BEGIN; " + transfer.apply(-i) + "; COMMIT");
+      assertThat(number(writer, "SELECT watermark()")).isEqualTo(first + 2L * i);
+    }
+
+    readWhile(100, transfer, balance, 0);
 
     for (long asOf = first; asOf < first + 20; asOf++) {
       assertThat(at(asOf, balance)).isZero();
+      assertThat(at(asOf + 20, balance)).isZero();
       assertThat(at(asOf, "SELECT watermark()")).isEqualTo(asOf - (asOf - first) % 2);
     }
   }
