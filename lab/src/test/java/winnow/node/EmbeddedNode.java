@@ -2,6 +2,7 @@ package winnow.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,8 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import winnow.base.host.Host;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.Settings;
@@ -40,7 +44,8 @@ public final class EmbeddedNode implements AutoCloseable {
   private final RaftLedger ledger;
   private final List<Door> doors;
 
-  private EmbeddedNode(Path folder, Settings settings) throws IOException {
+  private EmbeddedNode(Path folder, Settings settings, UnaryOperator<Host> change)
+      throws IOException {
     NodeConfig config =
         new NodeConfig(
             folder,
@@ -57,7 +62,7 @@ public final class EmbeddedNode implements AutoCloseable {
         new Machine(
             new LocalDisk(folder), network, settings, meters, brokenInvariants::add, HEAP_BYTES);
     ledger = LedgerStart.of(config, machine, network);
-    doors = Node.serve(config, machine, ledger, null, () -> {}).doors();
+    doors = Node.serve(config, change.apply(machine), ledger, null, () -> {}).doors();
   }
 
   /** Founds a cluster of one. Settings are {@code name=value}. */
@@ -66,7 +71,21 @@ public final class EmbeddedNode implements AutoCloseable {
         Stream.of(settings)
             .map(setting -> setting.split("=", 2))
             .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
-    return new EmbeddedNode(dir.resolve("node-0"), new Settings(values));
+    return new EmbeddedNode(dir.resolve("node-0"), new Settings(values), UnaryOperator.identity());
+  }
+
+  /** One whose time of day is this, in milliseconds. */
+  public static EmbeddedNode startWithClock(Path dir, LongSupplier clock) throws IOException {
+    return new EmbeddedNode(
+        dir.resolve("node-0"),
+        new Settings(Map.of()),
+        real ->
+            Reflection.newProxy(
+                Host.class,
+                (_, method, arguments) ->
+                    method.getName().equals("wallMillis")
+                        ? clock.getAsLong()
+                        : method.invoke(real, arguments)));
   }
 
   /** For entries that no statement makes. */

@@ -160,6 +160,12 @@ public final class Stamps {
     return known == null ? 0 : known.watermark();
   }
 
+  /** The last time that was stamped up to this one, or else this one. */
+  long lastTimeBy(Timeline timeline, long millis) {
+    Stamp last = find(timeline, one -> one.lastMillis() > millis).before;
+    return last == null || last.lastMillis() == 0 ? millis : last.lastMillis();
+  }
+
   private static WinnowException lost(String place, Stamp end) {
     return new WinnowException(
         SqlState.INVALID_PARAMETER,

@@ -17,6 +17,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.time.Stamps;
+import winnow.cluster.time.TimeCounter;
 import winnow.door.copy.ClientMemory;
 import winnow.door.session.backend.Backends;
 import winnow.door.session.role.Roles;
@@ -39,6 +40,7 @@ public final class Sessions {
   private final CatalogLease lease;
   private final StagedTables staged;
   private final Stamps stamps;
+  private final TimeCounter timeCounter;
   private final ClientMemory memory;
   private final Backends backends;
   private final DiskThreads spoolThreads;
@@ -56,6 +58,7 @@ public final class Sessions {
     lease = new CatalogLease(host, ledger);
     staged = new StagedTables(host, ledger);
     stamps = new Stamps(host, ledger);
+    timeCounter = new TimeCounter(host, ledger, stamps);
     memory =
         ClientMemory.of(
             host.settings().getLong(Setting.CLIENT_MEMORY, HeapShare.CLIENT_ROWS.of(host)),
@@ -144,6 +147,10 @@ public final class Sessions {
 
   public Stamps stamps() {
     return stamps;
+  }
+
+  public TimeCounter timeCounter() {
+    return timeCounter;
   }
 
   public Ingest ingest() {

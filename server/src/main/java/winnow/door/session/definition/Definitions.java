@@ -86,6 +86,8 @@ public final class Definitions {
       case Statement.DropSubscription drop -> subscriptions().drop(drop);
       case Statement.FinalizeUpgrade _ ->
           alterCluster("FINALIZE UPGRADE", new ReleaseCommand.FinalizeUpgrade(Release.OWN.level()));
+      case Statement.ConfirmTime _ ->
+          alterCluster("CONFIRM TIME", node.timeCounter().confirmation());
       case Statement.Tolerate set -> tolerate(set.nodes());
     };
   }

@@ -1,10 +1,13 @@
 package winnow.door.session.definition;
 
 import com.google.common.collect.Lists;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -16,19 +19,24 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
-import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.catalog.TableLifetime;
-import winnow.cluster.time.AgreedTime;
+import winnow.cluster.time.CountedTime;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 
 /**
  * Has the leader apply the tables' retention and close_after as time passes, in transactions of its
- * own. The clock decides only when a change is proposed. The ledger checks it like any statement's.
+ * own. The {@link CountedTime} decides only when a change is proposed. The ledger checks it like
+ * any statement's.
  */
 public final class LifetimeRules {
   private static final Logger LOG = LoggerFactory.getLogger(LifetimeRules.class);
   private static final long LOOK_MILLIS = 1_000;
+
+  /** How much of the count a stop of all voters may lose, with and without a rule that needs it. */
+  private static final long UNSAVED_MILLIS = 5_000;
+
+  private static final long UNSAVED_WITHOUT_RULES_MILLIS = 60_000;
 
   /** Even, since each table has two. */
   private static final int CLOSING_STEPS_AT_ONCE = 1_000;
@@ -55,8 +63,22 @@ public final class LifetimeRules {
     node.host().loop("lifetimes").every(LOOK_MILLIS, new LifetimeRules(node)::look);
   }
 
+  /** What an operator has to know if the rules lag behind the clocks. */
+  public static Optional<String> clockAlarm(Catalog catalog) {
+    return Optional.ofNullable(CountedTime.in(catalog))
+        .filter(CountedTime::isAlarming)
+        .filter(_ -> catalog.byId().values().stream().anyMatch(LifetimeRules::hasRule))
+        .map(
+            time ->
+                "the clocks jumped ahead or the cluster was stopped, so retention and close_after"
+                    + " take the time to be "
+                    + Instant.ofEpochMilli(time.trustedMillis()).truncatedTo(ChronoUnit.SECONDS)
+                    + " until the clocks are put right or ALTER CLUSTER CONFIRM TIME");
+  }
+
   @SuppressWarnings("ReferenceEquality") // The ledger never changes a map in place.
   private void look() {
+    node.timeCounter().follow();
     Catalog catalog = node.ledger().state().catalog();
     if (!node.ledger().leads() || busy.get() || Restoration.running(catalog) != null) {
       return;
@@ -66,10 +88,15 @@ public final class LifetimeRules {
       reached.keySet().retainAll(seen.keySet());
       ruled = catalog.published().byId().values().stream().filter(LifetimeRules::hasRule).toList();
     }
-    if (!ruled.isEmpty()) {
-      busy.set(true);
-      Thread.startVirtualThread(this::applyAll);
-    }
+    busy.set(true);
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            attempt("Counting the time", this::applyAll);
+          } finally {
+            busy.set(false);
+          }
+        });
   }
 
   private static boolean hasRule(Table table) {
@@ -78,16 +105,10 @@ public final class LifetimeRules {
   }
 
   private void applyAll() {
-    try {
-      long now =
-          WinnowException.await(AgreedTime.ask(node.host(), node.ledger().state().cluster()));
-      if (now != Timeline.UNKNOWN_TIME) {
-        closeAll(now);
-        ruled.forEach(table -> attempt("Expiring table " + table.name(), () -> expire(table, now)));
-      }
-    } finally {
-      busy.set(false);
-    }
+    CountedTime now =
+        node.timeCounter().advance(ruled.isEmpty() ? UNSAVED_WITHOUT_RULES_MILLIS : UNSAVED_MILLIS);
+    closeAll(now.trustedMillis());
+    ruled.forEach(table -> attempt("Expiring table " + table.name(), () -> expire(table, now)));
   }
 
   private static void attempt(String what, Runnable change) {
@@ -115,17 +136,18 @@ public final class LifetimeRules {
     }
   }
 
-  private void expire(Table table, long nowMillis) {
+  private void expire(Table table, CountedTime now) {
     String retention = table.option(TableOption.RETENTION);
     if (retention == null) {
       return;
     }
     LedgerState state = node.ledger().state();
     TableLifetime lifetime = state.catalog().objects().lifetimeOf(table.id());
-    long cutOff = KeptTime.parse(TableOption.RETENTION, retention).before(nowMillis);
+    KeptTime kept = KeptTime.parse(TableOption.RETENTION, retention);
     long seq =
         Math.min(
-            node.stamps().watermarkReachedBy(state.timeline(), cutOff),
+            now.watermarkOfAge(
+                kept::before, cutOff -> node.stamps().watermarkReachedBy(state.timeline(), cutOff)),
             lifetime.highestFloor(table));
     if (seq > Math.max(lifetime.floor().seq(), reached.getOrDefault(table.id(), 0L))) {
       commit(edit -> new Expiry(node, edit).unlessEmpty(table, seq, retention));

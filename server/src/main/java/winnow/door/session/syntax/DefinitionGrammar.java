@@ -114,6 +114,9 @@ record DefinitionGrammar(Tokens in) {
     if (in.accept("finalize", "upgrade")) {
       return new Statement.FinalizeUpgrade();
     }
+    if (in.accept("confirm", "time")) {
+      return new Statement.ConfirmTime();
+    }
     boolean retire = in.accept("retire", "node");
     in.require(retire || in.accept("drain", "node"));
     return new Statement.RemoveNode(in.integer(), retire, retire && in.accept("accept", "damage"));

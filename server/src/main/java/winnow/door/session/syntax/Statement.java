@@ -168,6 +168,9 @@ public sealed interface Statement {
   /** ALTER CLUSTER FINALIZE UPGRADE. */
   record FinalizeUpgrade() implements Definition {}
 
+  /** ALTER CLUSTER CONFIRM TIME. */
+  record ConfirmTime() implements Definition {}
+
   /** A statement about the transaction. */
   sealed interface Control extends Statement {}
 
