@@ -12,14 +12,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
-import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
-import winnow.base.row.DictColumn;
 import winnow.base.row.Kind;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpilledParts;
+import winnow.query.exec.vector.Dictionaries;
 import winnow.query.exec.vector.HeldVectors;
 import winnow.query.exec.vector.KeyTable;
 import winnow.query.exec.vector.VectorAppender;
@@ -38,8 +37,6 @@ final class HashJoin {
 
   /** When memory holds no more than this, it is too short for smaller parts to help. */
   private static final int FEW_ROWS = 64;
-
-  private static final BytesColumn BLANK = new BytesColumn(new byte[0], new int[2], null, 1);
 
   private final Plan.Join plan;
   private final ColumnUse use;
@@ -96,7 +93,9 @@ final class HashJoin {
       int rows = batch.rows();
       for (int i : unvalued) {
         columns.set(
-            i, new DictColumn(Vectors.zeros(rows), BLANK, Vectors.nulls(columns.get(i)), rows));
+            i,
+            Dictionaries.blanks(
+                rightColumns.get(i).type().kind(), Vectors.nulls(columns.get(i)), rows));
       }
       return new Batch(rows, columns);
     };

@@ -8,6 +8,8 @@ import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.DictColumn;
 import winnow.base.row.Effort;
+import winnow.base.row.Kind;
+import winnow.query.exec.vector.Dictionaries;
 import winnow.query.exec.vector.KeyTable;
 import winnow.query.exec.vector.RankedKeys;
 import winnow.query.exec.vector.RowWidths;
@@ -30,7 +32,10 @@ final class JoinTable {
   private final RowWidths widths;
   private final WidestRows widestLeft = new WidestRows();
   private final JoinKeys keys;
-  private final boolean hasOneStrictKey;
+
+  /** Null unless there is one key, whose NULLs match nothing. */
+  private final @Nullable Kind onlyStrictKey;
+
   private final boolean unique;
 
   /** Null if each row's key has that row's number. */
@@ -56,7 +61,10 @@ final class JoinTable {
   JoinTable(List<Batch> pieces, Batch rows, List<Plan.JoinKey> joinKeys, KeyTable empty) {
     int[] ids = new int[rows.rows()];
     this.keys = JoinKeys.of(pieces, joinKeys, empty, ids);
-    this.hasOneStrictKey = joinKeys.size() == 1 && !joinKeys.getFirst().nullsMatch();
+    this.onlyStrictKey =
+        joinKeys.size() == 1 && !joinKeys.getFirst().nullsMatch()
+            ? joinKeys.getFirst().left().type().kind()
+            : null;
     this.rows = rows;
     this.widestRow = Vectors.widestRow(rows);
     this.widths = new RowWidths(rows);
@@ -98,7 +106,7 @@ final class JoinTable {
   JoinTable(JoinTable built) {
     this.rows = built.rows;
     this.keys = built.keys.reader();
-    this.hasOneStrictKey = built.hasOneStrictKey;
+    this.onlyStrictKey = built.onlyStrictKey;
     this.widestRow = built.widestRow;
     this.widths = built.widths;
     this.chains = built.chains;
@@ -131,8 +139,8 @@ final class JoinTable {
 
   /** The first right row with each row's key, or NONE. The batch starts with the keys. */
   int[] find(Batch batch) {
-    return hasOneStrictKey && batch.column(0) instanceof DictColumn coded
-        ? findCodes(coded)
+    return onlyStrictKey != null && batch.column(0) instanceof DictColumn coded
+        ? findCodes(coded, onlyStrictKey)
         : findValues(batch);
   }
 
@@ -148,7 +156,7 @@ final class JoinTable {
     return found;
   }
 
-  private int[] findCodes(DictColumn coded) {
+  private int[] findCodes(DictColumn coded, Kind kind) {
     if (coded.dictionary() != dictionary) {
       dictionary = coded.dictionary();
       codedRows = 0;
@@ -158,7 +166,7 @@ final class JoinTable {
     if (codedRows * ENTRIES_PER_ROW < coded.dictionary().size()) {
       return findValues(Batch.of(coded));
     }
-    int[] known = firstOfCode != null ? firstOfCode : findEntries(coded.dictionary());
+    int[] known = firstOfCode != null ? firstOfCode : findEntries(coded.dictionary(), kind);
     firstOfCode = known;
     int[] codes = coded.codes();
     int[] found = new int[coded.size()];
@@ -170,13 +178,12 @@ final class JoinTable {
   }
 
   /** In their own order the entries are read without a miss of the cache. */
-  private int[] findEntries(BytesColumn entries) {
+  private int[] findEntries(BytesColumn entries, Kind kind) {
     int[] found = new int[entries.size()];
     for (int from = 0; from < found.length; from += Vectors.BATCH_ROWS) {
       Effort.check();
       int count = Math.min(Vectors.BATCH_ROWS, found.length - from);
-      int[] offsets = Arrays.copyOfRange(entries.offsets(), from, from + count + 1);
-      Batch some = Batch.of(new BytesColumn(entries.data(), offsets, null, count));
+      Batch some = Batch.of(Dictionaries.entries(entries, kind, from, from + count));
       System.arraycopy(findValues(some), 0, found, from, count);
     }
     return found;

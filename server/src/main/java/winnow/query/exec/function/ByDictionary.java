@@ -11,6 +11,7 @@ import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
 import winnow.base.row.WinnowException;
 import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.vector.Dictionaries;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 
@@ -22,7 +23,7 @@ final class ByDictionary implements Evaluator {
   private static final int MAX_BYTES = 4 << 20;
 
   private final int position;
-  private final boolean fixedWidth;
+  private final Kind kind;
   private final Evaluator direct;
   private @Nullable BytesColumn dictionary;
   private long rowsSeen;
@@ -34,7 +35,7 @@ final class ByDictionary implements Evaluator {
 
   ByDictionary(Expr.Ref column, Evaluator direct) {
     this.position = column.index();
-    this.fixedWidth = column.type().kind() == Kind.NUMERIC || column.type().kind() == Kind.UUID;
+    this.kind = column.type().kind();
     this.direct = direct;
   }
 
@@ -51,7 +52,9 @@ final class ByDictionary implements Evaluator {
     }
     rowsSeen += batch.rows();
     if (results == null && !failed && rowsSeen * 2 > coded.dictionary().size()) {
-      results = evaluateEntries(coded.dictionary());
+      results =
+          evaluateEntries(
+              Dictionaries.entries(coded.dictionary(), kind, 0, coded.dictionary().size()));
     }
     return results == null ? direct.evaluate(batch) : lookUp(results, coded);
   }
@@ -60,11 +63,9 @@ final class ByDictionary implements Evaluator {
     int size = entries.size() + 1;
     int[] offsets = Arrays.copyOf(entries.offsets(), size + 1);
     offsets[size] = offsets[size - 1];
-    boolean[] nulls = Vectors.mark(null, size - 1, size);
-    for (int entry = 0; fixedWidth && entry < entries.size(); entry++) {
-      // The entry that a NULL row's code names may be empty.
-      nulls[entry] = entries.length(entry) == 0;
-    }
+    boolean[] nulls =
+        entries.nulls() == null ? new boolean[size] : Arrays.copyOf(entries.nulls(), size);
+    nulls[size - 1] = true;
     Column[] columns = new Column[position + 1];
     Arrays.fill(columns, new BytesColumn(entries.data(), offsets, nulls, size));
     try {

@@ -1,6 +1,7 @@
 package winnow.query.exec.vector;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.DictColumn;
+import winnow.base.row.Kind;
 
 /** Rebuilds dictionaries so that they hold only the entries in use. Nothing is hashed. */
 public final class Dictionaries {
@@ -18,7 +20,38 @@ public final class Dictionaries {
 
   private static final int LONG_ENTRY_BYTES = 64;
 
+  private static final BytesColumn EMPTY_TEXT = new BytesColumn(new byte[0], new int[2], null, 1);
+  private static final BytesColumn NIL_UUID =
+      new BytesColumn(new byte[16], new int[] {0, 16}, null, 1);
+
   private Dictionaries() {}
+
+  /**
+   * Stands in for texts or uuids of which only the NULLs matter. The other rows get a valid value,
+   * so that no reader needs to know of the exchange.
+   */
+  public static Column blanks(Kind kind, boolean @Nullable [] nulls, int rows) {
+    return new DictColumn(
+        Vectors.zeros(rows), kind == Kind.UUID ? NIL_UUID : EMPTY_TEXT, nulls, rows);
+  }
+
+  /**
+   * The entries {@code [from, to)} as a column of values. The entry that a NULL row's code names
+   * may be empty, which no uuid or numeric is, so for those it becomes NULL.
+   */
+  public static BytesColumn entries(BytesColumn dictionary, Kind kind, int from, int to) {
+    boolean[] nulls = null;
+    for (int entry = from; (kind == Kind.UUID || kind == Kind.NUMERIC) && entry < to; entry++) {
+      if (dictionary.length(entry) == 0) {
+        nulls = Vectors.mark(nulls, entry - from, to - from);
+      }
+    }
+    return new BytesColumn(
+        dictionary.data(),
+        Arrays.copyOfRange(dictionary.offsets(), from, to + 1),
+        nulls,
+        to - from);
+  }
 
   /**
    * The column with only the entries that it uses, if the others are far longer. Those would be

@@ -112,11 +112,11 @@ final class InlineKey implements KeyForm {
     return all.build();
   }
 
-  /** Empty values in place of all but the NULLs. */
+  /** Blanks in place of all but the NULLs. */
   Column readNulls(KeyWords words, int from, int to) {
     return words.flags(key, from, to) != null
         ? read(words, from, to)
-        : new BytesColumn(new byte[0], Vectors.zeros(to - from + 1), null, to - from);
+        : Dictionaries.blanks(isUuid ? Kind.UUID : Kind.TEXT, null, to - from);
   }
 
   private BytesColumn readWords(Tuples tuples, int from, int to) {
