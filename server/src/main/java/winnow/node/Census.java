@@ -15,6 +15,7 @@ import winnow.base.host.Request;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.repair.Redundancy;
 import winnow.verdict.shard.RangePlacement;
 
@@ -90,11 +91,14 @@ public final class Census {
    * any of its extents counts as a holder of none.
    */
   public int mayLose() {
+    return mayLose(Redundancy.of(state, this::isWhole));
+  }
+
+  private int mayLose(Redundancy whole) {
     Cluster cluster = state.cluster();
     int voters = cluster.voters().size();
     int ready = readyVoters();
     int votes = Math.min(cluster.tolerance() - (voters - ready), ready - (voters / 2 + 1));
-    Redundancy whole = Redundancy.of(state, this::isWhole);
     return Math.clamp(votes, 0, whole.tolerance());
   }
 
@@ -135,15 +139,18 @@ public final class Census {
   }
 
   /**
-   * Whether F nodes may fail, and voters and key shards are where they belong. A node that is
-   * fetching its own files may take no rows, so it cannot stand in for one that fails, even if its
-   * copies are spare ones.
+   * Whether F nodes or a zone may fail, and voters and key shards are where they belong. A node
+   * that is fetching its own files may take no rows, so it cannot stand in for one that fails, even
+   * if its copies are spare ones.
    */
   public boolean isSettled() {
     Cluster cluster = state.cluster();
+    Redundancy whole = Redundancy.of(state, this::isWhole);
     return cluster.hasItsVoters()
+        && ZoneRule.of(cluster).allowsVoters(cluster.voters())
         && readyVoters() == cluster.voters().size()
-        && mayLose() == cluster.tolerance()
+        && mayLose(whole) == cluster.tolerance()
+        && whole.upInOneZone() == 0
         && (cluster.tolerance() == 0 || stocks.keySet().stream().allMatch(this::isWhole))
         && state.keyMap().ranges().stream()
             .flatMap(range -> range.copies().stream())

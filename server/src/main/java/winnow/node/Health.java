@@ -16,6 +16,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Restoration;
+import winnow.cluster.overlay.ZoneRule;
 import winnow.node.Lookout.Outlook;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.rows.repair.Redundancy;
@@ -186,10 +187,33 @@ final class Health {
     if (lost > 0) {
       alarms.add(lost + " extents have lost every holder");
     }
+    alarms.addAll(zoneAlarms(state, redundancy(state)));
     for (long id : lostTables) {
       if (state.catalog().table(id) != null) {
         alarms.add("no holder has a sound copy of some rows of " + name(id, shown));
       }
+    }
+    return alarms;
+  }
+
+  static List<String> zoneAlarms(LedgerState state, Redundancy redundancy) {
+    List<String> alarms = new ArrayList<>();
+    ZoneRule rule = ZoneRule.of(state.cluster());
+    int extents = redundancy.inOneZone();
+    if (extents > 0) {
+      alarms.add(extents + " extents have all their copies in one zone");
+    }
+    long ranges =
+        state.keyMap().ranges().stream()
+            .filter(range -> !rule.allowsCopies(range.copies()))
+            .count();
+    if (ranges > 0) {
+      alarms.add(ranges + " key ranges have all their copies in one zone");
+    }
+    // While a voter is being replaced, there is one too many.
+    List<Integer> voters = state.cluster().voters();
+    if (voters.size() <= state.cluster().wantedVoters() && !rule.allowsVoters(voters)) {
+      alarms.add("most voters are in one zone");
     }
     return alarms;
   }

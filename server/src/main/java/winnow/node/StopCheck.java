@@ -12,6 +12,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.Seating;
+import winnow.cluster.overlay.ZoneRule;
 
 /** Tells whether the cluster would go on serving if a node, or all nodes of a zone, stopped now. */
 final class StopCheck {
@@ -23,8 +24,16 @@ final class StopCheck {
    */
   record Answer(int node, String zone, String obstacle) {}
 
-  /** Service takes so many of these nodes. */
-  private record Need(List<Integer> nodes, int least, String otherwise) {}
+  /** Service takes enough of these nodes. */
+  private record Need(List<Integer> nodes, Predicate<List<Integer>> enough, String otherwise) {
+    Need(List<Integer> nodes, int least, String otherwise) {
+      this(nodes, left -> left.size() >= least, otherwise);
+    }
+
+    boolean isMetWithout(Set<Integer> stopping) {
+      return enough.test(nodes.stream().filter(node -> !stopping.contains(node)).toList());
+    }
+  }
 
   private final Cluster cluster;
   private final Map<Integer, Census.Stock> stocks;
@@ -71,6 +80,11 @@ final class StopCheck {
             .toList();
     needs.add(
         new Need(takers, cluster.tolerance() + 1, "too few nodes would be left to store rows"));
+    needs.add(
+        new Need(
+            takers,
+            ZoneRule.of(cluster)::allowsCopies,
+            "only one zone would be left to store rows"));
   }
 
   private List<Integer> those(List<Integer> nodes, Predicate<Census.Stock> fit) {
@@ -103,10 +117,7 @@ final class StopCheck {
     return !refusal.isEmpty()
         ? refusal
         : needs.stream()
-            .filter(
-                need ->
-                    need.nodes.stream().filter(node -> !stopping.contains(node)).count()
-                        < need.least)
+            .filter(need -> !need.isMetWithout(stopping))
             .map(Need::otherwise)
             .findFirst()
             .orElse("");

@@ -158,6 +158,29 @@ class PlacementTest {
         .hasSizeLessThanOrEqualTo(most);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,0", "true,0", "false,3", "true,3"})
+  void aRangeOnAGroupOfOneZoneHasACopyInAnother(boolean hasRows, String judgeCopies) {
+    settings = new Settings(Map.of("judge.copies", judgeCopies));
+    found();
+    if (hasRows) {
+      addRow();
+    }
+    join(40, 1);
+    replan();
+    for (int node : List.of(40, 41, 43, 44, 46, 47)) {
+      apply(new MemberCommand.Join(node, place(node, 3)));
+    }
+    replan();
+    assertThat(copySets()).allMatch(set -> set.getLast() > 40 && set.size() <= copies() + 1);
+
+    apply(new MemberCommand.SetPhase(41, Member.Phase.DRAINING));
+    apply(new MemberCommand.SetPhase(40, Member.Phase.DRAINING));
+    replan();
+    assertThat(copySets())
+        .allMatch(set -> set.getLast() > 40 && !set.contains(40) && !set.contains(41));
+  }
+
   @Test
   void aShrinkingClusterGivesUpWholeGroups() {
     settled(60, 3);

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +30,7 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.TimelineCommand;
+import winnow.cluster.overlay.ZoneRule;
 
 /**
  * Moves old stamps from the ledger's state to the voters' disks. The leader drops a page from the
@@ -245,17 +246,22 @@ public final class StampKeeper {
             : recent.getLast().endSeq() < state.order().numbered());
   }
 
-  /** Completes once F + 1 have said yes, or else fails. */
+  /**
+   * Completes once F + 1 have said yes, in as many zones as the {@link ZoneRule} asks, or else
+   * fails.
+   */
   private static CompletableFuture<Boolean> askVoters(
       Host host, Cluster cluster, Request<Boolean> request) {
     CompletableFuture<Boolean> kept = new CompletableFuture<>();
-    AtomicInteger lacking = new AtomicInteger(cluster.tolerance() + 1);
+    ZoneRule rule = ZoneRule.of(cluster);
+    Set<Integer> agreed = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     for (int voter : cluster.voters()) {
       calls.add(
           host.network()
               .call(voter, request, CALL_MILLIS)
-              .thenApply(yes -> yes && lacking.decrementAndGet() == 0 && kept.complete(true)));
+              .thenApply(
+                  yes -> yes && agreed.add(voter) && rule.isSafeOn(agreed) && kept.complete(true)));
     }
     CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .whenComplete(

@@ -2,6 +2,8 @@ package winnow.door.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.catalog.StoredSubscription;
 import winnow.cluster.ledger.old.OldCatalog;
+import winnow.cluster.overlay.ZoneRule;
 import winnow.door.session.definition.Subscription;
 
 /**
@@ -82,7 +86,7 @@ final class PasswordKeys {
         text -> OldCatalog.subscription(text).options().containsKey(PLAIN));
   }
 
-  /** Returns once the keys are on F + 1 disks. */
+  /** Returns once the keys are on F + 1 disks, in as many zones as the {@link ZoneRule} asks. */
   Subscription seal(Subscription subscription) {
     return forEachPassword(subscription, this::sealOption);
   }
@@ -109,12 +113,11 @@ final class PasswordKeys {
     new SecureRandom().nextBytes(key);
     Keep keep = new Keep(UUID.randomUUID().toString(), key);
     Cluster cluster = ledger.state().cluster();
-    List<CompletableFuture<Boolean>> kept =
-        sources(cluster).stream()
-            .limit(cluster.wantedVoters())
-            .map(node -> host.network().call(node, keep, CALL_MILLIS).exceptionally(_ -> false))
-            .toList();
-    if (kept.stream().filter(WinnowException::await).count() <= cluster.tolerance()) {
+    Map<Integer, CompletableFuture<Boolean>> kept =
+        Maps.toMap(
+            Iterables.limit(sources(cluster), cluster.wantedVoters()),
+            node -> host.network().call(node, keep, CALL_MILLIS).exceptionally(_ -> false));
+    if (!ZoneRule.of(cluster).isSafeOn(Maps.filterValues(kept, WinnowException::await).keySet())) {
       throw new WinnowException(
           SqlState.UNAVAILABLE, "too few nodes can keep the password", "Try again.");
     }

@@ -211,7 +211,7 @@ public final class Freezer {
 
   private void spread(LedgerState state, Extent extent, Job job, Built segment) {
     List<Integer> holders = chooseHolders(extent, job);
-    if (holders.size() < placement.leastCopies()) {
+    if (!placement.isSafeOn(holders)) {
       job.failuresByHolder.clear();
       return;
     }
@@ -255,7 +255,8 @@ public final class Freezer {
     List<Integer> staying = extent.holders().stream().filter(able::test).toList();
     IntPredicate prompt = able.and(id -> !ledger.state().cluster().lags(id));
     List<Integer> holders = placement.fill(staying, extent.writer(), placement.copies(), prompt);
-    return placement.fill(holders, extent.writer(), placement.leastCopies(), able);
+    holders = placement.fill(holders, extent.writer(), placement.leastCopies(), able);
+    return placement.withSecondZone(holders, ledger.self(), able);
   }
 
   private boolean isUsable(int id) {

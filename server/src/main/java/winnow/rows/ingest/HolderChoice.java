@@ -3,6 +3,7 @@ package winnow.rows.ingest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Ledger;
@@ -45,7 +46,7 @@ final class HolderChoice {
   }
 
   /**
-   * Holders for a new extent, or none if fewer than F + 1 nodes can take rows. They are the
+   * Holders for a new extent, or none if too few nodes or zones can take rows. They are the
    * writer's own group until that has far more than its share, and then any group that has less. So
    * a heavy feed's disk, freezing and scans are spread, and no new holder set arises.
    */
@@ -68,18 +69,24 @@ final class HolderChoice {
       return near;
     }
     int anchor = light.get(random.nextInt(light.size())).getFirst();
-    return placement.fill(List.of(), anchor, placement.copies(), this::trusts);
+    List<Integer> far = placement.fill(List.of(), anchor, placement.copies(), this::trusts);
+    return placement.isSafeOn(far) ? far : near;
   }
 
   private List<Integer> near() {
-    int least = placement().leastCopies();
-    List<Integer> holders = placement.forWriter(ledger.self(), this::trusts);
+    List<Integer> holders = placement().forWriter(ledger.self(), this::trusts);
     // A node that lags is better than one that has failed.
-    holders = placement.fill(holders, ledger.self(), least, id -> reaches(id) && !shuns(id));
+    holders = fallBack(holders, ledger.self(), id -> reaches(id) && !shuns(id));
     for (int holder : shunned.keySet()) {
-      holders = placement.fill(holders, holder, least, id -> id == holder && reaches(id));
+      holders = fallBack(holders, holder, id -> id == holder && reaches(id));
     }
-    return holders.size() >= least ? holders : List.of();
+    return placement.isSafeOn(holders) ? holders : List.of();
+  }
+
+  /** Takes as few of the usable nodes as make the holders safe. */
+  private List<Integer> fallBack(List<Integer> holders, int anchor, IntPredicate usable) {
+    List<Integer> enough = placement.fill(holders, anchor, placement.leastCopies(), usable);
+    return placement.withSecondZone(enough, ledger.self(), usable);
   }
 
   /** Whether these holders are enough, and include no lagging one that could be done without. */
@@ -89,8 +96,7 @@ final class HolderChoice {
 
   /** Whether rows on these holders may be acknowledged. */
   boolean areEnough(List<Integer> holders) {
-    return holders.size() >= placement().leastCopies()
-        && holders.stream().allMatch(placement::takesCopies);
+    return placement().isSafeOn(holders) && holders.stream().allMatch(placement::takesCopies);
   }
 
   /** Whether a new extent would have fewer holders that lag. */

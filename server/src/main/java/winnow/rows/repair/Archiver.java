@@ -18,6 +18,7 @@ import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Lot;
+import winnow.cluster.overlay.ZoneRule;
 
 /** Has the leader move old segments out of the ledger's state, one volume at a time. */
 final class Archiver {
@@ -68,7 +69,7 @@ final class Archiver {
         continue;
       }
       List<Integer> keepers = plan.holders().stream().filter(state.cluster()::isUp).toList();
-      if (keepers.size() > state.cluster().tolerance() && !waitsForRepair(state, plan, planner)) {
+      if (ZoneRule.of(state.cluster()).isSafeOn(keepers) && !waitsForRepair(state, plan, planner)) {
         lastTable = table;
         add(plan, keepers, planner);
         return;

@@ -20,6 +20,7 @@ import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Vouch;
+import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.store.FileId;
 import winnow.rows.store.LocalStore;
 import winnow.rows.store.Throttle;
@@ -173,10 +174,11 @@ final class Mender {
     return WinnowException.of(failure).state().equals(SqlState.DATA_CORRUPTED);
   }
 
-  /** Whether fewer of its holders are up than the cluster keeps copies. */
+  /** Whether fewer of its holders are up than the cluster keeps copies, or in too few zones. */
   boolean isShort(Holding holding) {
     Cluster cluster = ledger.state().cluster();
-    return holding.holders().stream().filter(cluster::isUp).count() < cluster.copies();
+    List<Integer> up = holding.holders().stream().filter(cluster::isUp).toList();
+    return up.size() < cluster.copies() || !ZoneRule.of(cluster).allowsCopies(up);
   }
 
   /** A log that is already here may never have been synced, so only a segment is taken as it is. */

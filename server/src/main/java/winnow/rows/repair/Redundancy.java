@@ -11,6 +11,7 @@ import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.overlay.ZoneRule;
 
 /**
  * How well the raw rows are copied, counted in extents of either form, as far as the ledger knows.
@@ -19,6 +20,8 @@ import winnow.cluster.ledger.Member;
  * @param missingCopies how many copies those lack in all
  * @param unavailable with no holder up
  * @param lost with every holder retired
+ * @param inOneZone whose holders break the {@link ZoneRule}
+ * @param upInOneZone whose holders would break it without those that are down
  * @param repairing being copied to a new holder or taken off an old one, without waiting for any
  *     holder that is down
  * @param tolerance how many more nodes could be destroyed without losing a row, if those that are
@@ -30,6 +33,8 @@ public record Redundancy(
     long missingCopies,
     int unavailable,
     int lost,
+    int inOneZone,
+    int upInOneZone,
     int repairing,
     int tolerance) {
   public static Redundancy of(LedgerState state) {
@@ -50,12 +55,15 @@ public record Redundancy(
       }
     }
     RepairPlanner planner = RepairPlanner.atRest(state);
+    ZoneRule zoneRule = ZoneRule.of(cluster);
     int copies = cluster.copies();
     int extents = 0;
     int underReplicated = 0;
     long missingCopies = 0;
     int unavailable = 0;
     int lost = 0;
+    int inOneZone = 0;
+    int upInOneZone = 0;
     int repairing = 0;
     for (HolderSet set : state.extents().holderSets()) {
       repairing += planner.next(set.holders()).isPresent() ? set.sums().segments() : 0;
@@ -71,17 +79,28 @@ public record Redundancy(
     for (var set : extentsBySet.entrySet()) {
       List<Integer> holders = set.getKey();
       int count = set.getValue();
-      long up = holders.stream().filter(isUp::test).count();
+      List<Integer> upHolders = holders.stream().filter(isUp::test).toList();
+      long up = upHolders.size();
       int existing = (int) holders.stream().filter(id -> exists(cluster.member(id))).count();
       extents += count;
       underReplicated += up < copies ? count : 0;
       missingCopies += Math.max(0, copies - up) * count;
       unavailable += up == 0 ? count : 0;
       lost += existing == 0 ? count : 0;
+      inOneZone += existing == 0 || zoneRule.allowsCopies(holders) ? 0 : count;
+      upInOneZone += zoneRule.allowsCopies(upHolders) ? 0 : count;
       tolerance = Math.clamp(up - 1, 0, tolerance);
     }
     return new Redundancy(
-        extents, underReplicated, missingCopies, unavailable, lost, repairing, tolerance);
+        extents,
+        underReplicated,
+        missingCopies,
+        unavailable,
+        lost,
+        inOneZone,
+        upInOneZone,
+        repairing,
+        tolerance);
   }
 
   private static boolean exists(@Nullable Member member) {

@@ -13,6 +13,7 @@ import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.Seating;
+import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.store.HolderPlacement;
 
 /**
@@ -55,6 +56,7 @@ public final class RepairPlanner {
 
   private final Cluster cluster;
   private final HolderPlacement placement;
+  private final ZoneRule zoneRule;
   private final Overdue overdue;
   private final Balance balance;
   private final List<List<Integer>> groups;
@@ -63,6 +65,7 @@ public final class RepairPlanner {
   RepairPlanner(Cluster cluster, HolderPlacement placement, Overdue overdue, Balance balance) {
     this.cluster = cluster;
     this.placement = placement;
+    this.zoneRule = ZoneRule.of(cluster);
     this.overdue = overdue;
     this.balance = balance;
     this.groups = cluster.seats().groups();
@@ -103,7 +106,7 @@ public final class RepairPlanner {
    * Whether an open extent has to be closed, so that it can be repaired, or leave a spared node.
    */
   boolean mustClose(List<Integer> holders) {
-    return holders.size() < placement.leastCopies()
+    return !placement.isSafeOn(holders)
         || staying(holders).size() < holders.size()
         || (!groups.isEmpty() && holders.stream().anyMatch(Seating.of(cluster)::isSpared));
   }
@@ -115,8 +118,20 @@ public final class RepairPlanner {
           if (holders.stream().noneMatch(cluster::isUp)) {
             return Optional.empty();
           }
-          return groups.isEmpty() ? planOnRing(holders) : planInGroups(holders, lane);
+          return addSecondZone(holders)
+              .or(() -> groups.isEmpty() ? planOnRing(holders) : planInGroups(holders, lane));
         });
+  }
+
+  /** For copies that are enough in number, but all in one zone. */
+  private Optional<Step> addSecondZone(List<Integer> holders) {
+    List<Integer> staying = staying(holders);
+    if (staying.size() < placement.copies() || zoneRule.allowsCopies(staying)) {
+      return Optional.empty();
+    }
+    return near(holders.getFirst(), holders, staying)
+        .filter(node -> placement.inZoneOf(node, staying) == 0)
+        .map(node -> add(holders, node, Kind.RESTORE));
   }
 
   private Optional<Step> planOnRing(List<Integer> holders) {
@@ -166,7 +181,7 @@ public final class RepairPlanner {
     return new Step(newcomer, kind, Balance.with(left, newcomer), List.of());
   }
 
-  /** Keeps enough of the staying holders, and all that sit in the home group. */
+  /** Keeps enough of the staying holders, in enough zones, and all that sit in the home group. */
   private Optional<Step> drop(List<Integer> holders, List<Integer> staying, List<Integer> home) {
     List<Integer> kept = new ArrayList<>(staying);
     while (kept.size() > placement.copies()) {
@@ -176,6 +191,16 @@ public final class RepairPlanner {
               .thenComparingInt(holder -> -placement.inZoneOf(holder, kept))
               .thenComparingLong(holder -> -balance.rowsHeld(holder));
       kept.remove(/* element */ kept.stream().min(usefulness).orElseThrow());
+    }
+    if (!zoneRule.allowsCopies(kept)) {
+      Optional<Integer> elsewhere =
+          staying.stream()
+              .filter(id -> cluster.isUp(id) && placement.inZoneOf(id, kept) == 0)
+              .findFirst();
+      if (elsewhere.isEmpty()) {
+        return Optional.empty();
+      }
+      kept.add(elsewhere.get());
     }
     List<Integer> needed =
         holders.stream()

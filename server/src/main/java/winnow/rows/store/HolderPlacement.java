@@ -13,6 +13,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Seats;
 import winnow.cluster.overlay.Seating;
+import winnow.cluster.overlay.ZoneRule;
 
 /**
  * Chooses holders. The active members form a ring, and a holder set is a stretch of it. In a small
@@ -22,6 +23,7 @@ import winnow.cluster.overlay.Seating;
  */
 public final class HolderPlacement {
   private final Cluster cluster;
+  private final ZoneRule zoneRule;
   private final int copies;
   private final int tolerance;
   private final int size;
@@ -33,6 +35,7 @@ public final class HolderPlacement {
 
   public HolderPlacement(Cluster cluster) {
     this.cluster = cluster;
+    this.zoneRule = ZoneRule.of(cluster);
     this.copies = cluster.copies();
     this.tolerance = cluster.tolerance();
     Map<String, Integer> seen = new HashMap<>();
@@ -85,6 +88,11 @@ public final class HolderPlacement {
     return tolerance + 1;
   }
 
+  /** Whether rows may rest on these holders alone. */
+  public boolean isSafeOn(List<Integer> holders) {
+    return zoneRule.isSafeOn(holders);
+  }
+
   public boolean takesCopies(int id) {
     Member member = cluster.member(id);
     return member != null && member.takesCopies();
@@ -126,6 +134,22 @@ public final class HolderPlacement {
     }
     chosen.sort(null);
     return List.copyOf(chosen);
+  }
+
+  /**
+   * The holders, with a usable member of another zone if the {@link ZoneRule} asks for one. In a
+   * full set it takes the place of a holder other than {@code anchor}.
+   */
+  public List<Integer> withSecondZone(List<Integer> holders, int anchor, IntPredicate usable) {
+    if (zoneRule.allowsCopies(holders)) {
+      return holders;
+    }
+    List<Integer> kept =
+        holders.stream()
+            .sorted(Comparator.comparing(holder -> holder != anchor))
+            .limit(copies - 1L)
+            .toList();
+    return fill(kept, anchor, kept.size() + 1, usable);
   }
 
   /** How many of the holders share this member's zone. */

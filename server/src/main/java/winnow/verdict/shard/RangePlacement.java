@@ -26,6 +26,7 @@ import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.ShardCommand.Remap;
 import winnow.cluster.overlay.Seating;
+import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.store.SeatPlan;
 import winnow.verdict.index.HashRange;
 
@@ -35,7 +36,8 @@ import winnow.verdict.index.HashRange;
  * <p>While no table has rows it goes straight to the best map. After that a node becomes a copy
  * only by first being a learner and catching up. Lost copies are made up first, then copies move to
  * even out zones and load, and then as few ranges are halved as the cluster's size asks for. In a
- * large cluster {@link RangeHomes} decides where copies belong.
+ * large cluster {@link RangeHomes} decides where copies belong. A range whose group breaks the
+ * {@link ZoneRule} has one more copy, in another zone.
  */
 public final class RangePlacement {
   /** So that a cluster of one or two nodes still judges on several cores. */
@@ -56,6 +58,7 @@ public final class RangePlacement {
   private final Set<Learner> ready;
   private final Set<Integer> unfit;
   private final Seating seating;
+  private final ZoneRule zoneRule;
   private final RangeHomes homes;
   private final Map<Integer, Member> members;
   private final Set<String> zones = new HashSet<>();
@@ -78,6 +81,7 @@ public final class RangePlacement {
     this.ready = ready;
     this.unfit = unfit;
     this.seating = Seating.of(cluster);
+    this.zoneRule = ZoneRule.of(cluster);
     this.homes = new RangeHomes(cluster.seats());
     this.members = new HashMap<>(cluster.members());
     cluster.members().keySet().stream().filter(this::isFit).forEach(byLoad::add);
@@ -154,8 +158,7 @@ public final class RangePlacement {
         Collections.rotate(group, wantedCopies < cluster.copies() ? i : 0);
         group.stream().filter(this::isFit).limit(wantedCopies).forEach(copies::add);
       }
-      for (Integer node;
-          copies.size() < wantedCopies && (node = best(_ -> true, copies)) != null; ) {
+      for (Integer node; (node = nextCopy(_ -> true, copies)) != null; ) {
         copies.add(node);
         addLoad(node, 1);
       }
@@ -228,7 +231,9 @@ public final class RangePlacement {
       }
     }
     List<Integer> home = homes.of(range);
-    while (copies.size() > wantedCopies || (copies.size() > 1 && isRetired(worst(copies, home)))) {
+    List<Integer> team = team(range, home).stream().filter(this::isFit).toList();
+    int most = Math.max(wantedCopies, zoneRule.allowsCopies(team) ? 0 : team.size() + 1);
+    while (copies.size() > most || (copies.size() > 1 && isRetired(worst(copies, home)))) {
       Integer leaving = worst(copies, home);
       copies.remove(/* element */ leaving);
       addLoad(leaving, -width(range));
@@ -249,8 +254,7 @@ public final class RangePlacement {
         kept.add(node);
       }
     }
-    for (Integer node;
-        kept.size() < wantedCopies && (node = best(this::canLearn, kept)) != null; ) {
+    for (Integer node; (node = nextCopy(this::canLearn, kept)) != null; ) {
       kept.add(node);
       enlist(node, range.from(), range.to());
     }
@@ -353,6 +357,16 @@ public final class RangePlacement {
     return better;
   }
 
+  /** The best node to add, while these copies are too few or in too few zones. */
+  private @Nullable Integer nextCopy(IntPredicate passes, List<Integer> copies) {
+    if (copies.size() < wantedCopies) {
+      return best(passes, copies);
+    }
+    return zoneRule.allowsCopies(copies)
+        ? null
+        : best(passes.and(node -> zoneMates(node, copies) == 0), copies);
+  }
+
   /**
    * Of the fit nodes that pass, one with the fewest of these copies in its zone, then least load.
    */
@@ -372,10 +386,16 @@ public final class RangePlacement {
     return best;
   }
 
+  private boolean isOnlySecondZone(int node, List<Integer> copies) {
+    return zoneRule.allowsCopies(copies)
+        && !zoneRule.allowsCopies(copies.stream().filter(other -> other != node).toList());
+  }
+
   private Integer worst(List<Integer> copies, List<Integer> home) {
     return copies.stream()
         .max(
             Comparator.comparing(this::isRetired)
+                .thenComparing(node -> !isOnlySecondZone(node, copies))
                 .thenComparing(node -> !isFit(node))
                 .thenComparing(node -> !cluster.isUp(node))
                 .thenComparing(node -> !home.contains(node))

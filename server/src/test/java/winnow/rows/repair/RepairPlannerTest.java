@@ -98,6 +98,39 @@ class RepairPlannerTest {
         .anyMatch(node -> !new Balance(state, 0).wantedBy(node, planner(0)).isEmpty());
   }
 
+  @Test
+  void aSegmentOnAGroupOfOneZoneGetsACopyInAnother() {
+    List<Integer> home = groupInTheLargestOfThreeZones();
+    holdOneSegment(home);
+
+    assertThat(step(RepairPlanner.Kind.RESTORE)).singleElement().matches(node -> node > 40);
+    assertThat(Redundancy.of(state).repairing()).isZero();
+  }
+
+  @Test
+  void noCopyIsDroppedOnTheWordOfOneZone() {
+    List<Integer> holders = Balance.with(Balance.with(groupInTheLargestOfThreeZones(), 41), 45);
+
+    assertThat(planner(0).next(holders).orElseThrow().vouchers()).containsAnyOf(41, 45);
+  }
+
+  @Test
+  void theOnlyCopyInAnotherZoneIsKeptWhileItsHolderIsDown() {
+    state = Clusters.inZones("aaaaabbbbbccccc");
+    apply(new MemberCommand.SetUp(6, false));
+
+    assertThat(planner(0).next(List.of(1, 2, 3, 4, 5, 6))).isEmpty();
+  }
+
+  private List<Integer> groupInTheLargestOfThreeZones() {
+    state = Clusters.inZones("a".repeat(40) + "bcccb");
+    reseat();
+    return state.cluster().seats().groups().stream()
+        .filter(group -> group.stream().allMatch(node -> node <= 40))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private List<Integer> groupOfOneZone() {
     return state.cluster().seats().groups().stream()
         .filter(group -> group.getLast() < 24)

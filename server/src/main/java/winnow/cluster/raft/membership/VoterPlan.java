@@ -6,14 +6,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.Seating;
+import winnow.cluster.overlay.ZoneRule;
 import winnow.cluster.raft.Voters;
 
 /**
- * The way to 2F + 1 healthy voters, spread over the zones.
+ * The way to 2F + 1 healthy voters, spread over the zones. A voter that is away keeps its vote if
+ * moving it would break the {@link ZoneRule}, since its zone may return as another is lost.
  *
  * @param away voters that have long been silent, and others that lately failed to become voters
  * @param silent voters that are not answering just now
@@ -55,43 +58,72 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
         bestCandidate(next).ifPresent(candidate -> next.set(next.indexOf(voter), candidate.id()));
       }
     }
-    if (next.equals(voters) && voters.size() >= wanted) {
-      Member worst = worstVoter(voters);
-      next.remove(Integer.valueOf(worst.id()));
-      if (voters.size() == wanted) {
-        Optional<Member> candidate = bestCandidate(voters);
-        if (candidate.isEmpty()
-            || (isFit(worst) && inZone(next, candidate.get()) >= inZone(next, worst))) {
-          return voters;
-        }
-        next.add(candidate.get().id());
-      }
+    if (next.equals(voters) && voters.size() > wanted) {
+      next.remove(Integer.valueOf(worstFirst(voters).getFirst().id()));
+    } else if (next.equals(voters) && voters.size() == wanted) {
+      replaceOne(next);
     }
     boolean works = Voters.of(next).hasMajority(this::answers);
     return works ? next.stream().sorted().toList() : voters;
   }
 
+  /** Replaces the worst voter for which there is a better one. */
+  private void replaceOne(List<Integer> voters) {
+    List<Member> ranked = worstFirst(voters);
+    Stream<Member> unfit = ranked.stream().filter(voter -> !isFit(voter));
+    for (Member leaving :
+        Stream.concat(unfit, ranked.stream().filter(this::isFit).limit(1)).toList()) {
+      Optional<Member> heir = bestCandidate(voters, member -> maySucceed(leaving, member, voters));
+      if (heir.isPresent()
+          && (!isFit(leaving) || inZone(voters, heir.get()) + 1 < inZone(voters, leaving))) {
+        voters.set(voters.indexOf(leaving.id()), heir.get().id());
+        return;
+      }
+    }
+  }
+
+  private boolean maySucceed(Member leaving, Member heir, List<Integer> voters) {
+    return heir.place().zone().equals(leaving.place().zone()) || hasRoom(voters, heir);
+  }
+
+  private boolean hasRoom(List<Integer> voters, Member candidate) {
+    return ZoneRule.of(cluster).hasRoomForVote(candidate.place().zone(), voters);
+  }
+
   private Optional<Member> bestCandidate(List<Integer> voters) {
+    return bestCandidate(voters, _ -> true);
+  }
+
+  private Optional<Member> bestCandidate(List<Integer> voters, Predicate<Member> allowed) {
     return cluster.members().values().stream()
         .filter(member -> isFit(member) && member.up() && !voters.contains(member.id()))
+        .filter(allowed)
         .min(
-            Comparator.comparingLong((Member member) -> inZone(voters, member))
+            Comparator.comparing((Member member) -> !hasRoom(voters, member))
+                .thenComparingLong(member -> inZone(voters, member))
                 .thenComparing(member -> !member.writable())
                 .thenComparing(member -> member.lagging() != null)
                 .thenComparingInt(Member::id));
   }
 
-  private Member worstVoter(List<Integer> voters) {
+  private List<Member> worstFirst(List<Integer> voters) {
+    ZoneRule rule = ZoneRule.of(cluster);
+    // A retired voter's heir may have found no room, and must not be the one to leave again.
+    boolean byZone = voters.stream().noneMatch(cluster::isRetired);
     return voters.stream()
         .map(this::member)
-        .max(
-            Comparator.comparing((Member member) -> !isFit(member))
+        .sorted(
+            Comparator.comparing(
+                    (Member member) ->
+                        byZone && rule.hasTooManyVotes(member.place().zone(), voters))
+                .thenComparing(member -> !isFit(member))
                 .thenComparing(member -> !isFit(member) && !answers(member.id()))
                 .thenComparingLong(member -> inZone(voters, member))
                 .thenComparing(member -> !answers(member.id()))
                 .thenComparing(member -> member.id() != leader)
-                .thenComparingInt(Member::id))
-        .orElseThrow();
+                .thenComparingInt(Member::id)
+                .reversed())
+        .toList();
   }
 
   /**

@@ -48,7 +48,7 @@ public final class ExtentRefill {
     HolderPlacement placement = new HolderPlacement(ledger.state().cluster());
     int self = ledger.self();
     holders = placement.forWriter(self, node -> node == self || !host.network().suspects(node));
-    if (holders.size() < placement.leastCopies()) {
+    if (!placement.isSafeOn(holders)) {
       throw new WinnowException(SqlState.UNAVAILABLE, "too few nodes can store rows", "Try again.");
     }
     var open = new ExtentCommand.Open(table.id(), self, holders);

@@ -6,6 +6,7 @@ import static winnow.cluster.raft.Clusters.inZones;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member.Phase;
@@ -107,6 +108,47 @@ class VoterPlanTest {
 
     assertThat(next(cluster, Set.of(), 1, 2, 3)).containsExactly(1, 2, 3);
     assertThat(next(cluster, Set.of(2), 1, 2, 3)).containsExactly(1, 3, 4);
+  }
+
+  @Test
+  void theVotesOfAnAbsentZoneGiveNoOtherZoneAMajority() {
+    Cluster cluster = inZones("aaaaabbbbbccccc").cluster();
+
+    assertThat(zonesAtRest(cluster, Set.of(1, 2, 3, 4, 5), 1, 2, 3, 6, 7, 8, 11, 12, 13))
+        .isEqualTo("abbbbcccc");
+  }
+
+  @Test
+  void aVoteThatMustStayInAnAbsentZoneHoldsUpNoOtherReplacement() {
+    Cluster cluster =
+        after(inZones("aabbcc"), new SetTolerance(1), new SetPhase(3, Phase.DRAINING));
+
+    assertThat(atRest(cluster, Set.of(1, 2), List.of(1, 3, 5))).containsExactly(1, 4, 5);
+  }
+
+  @Test
+  void loweringFLeavesAnAbsentZoneItsVote() {
+    Cluster cluster = after(inZones("aaabbbccc"), new SetTolerance(1));
+
+    assertThat(zonesAtRest(cluster, Set.of(1, 2, 3), 1, 2, 3, 4, 5, 6, 7, 8, 9)).isEqualTo("abc");
+  }
+
+  @Test
+  void withTwoZonesAllVotesLeaveTheAbsentOne() {
+    Cluster cluster = after(inZones("aaabbb"), new SetTolerance(1));
+
+    assertThat(zonesAtRest(cluster, Set.of(1, 2, 3), 1, 4, 5)).isEqualTo("bbb");
+  }
+
+  private static String zonesAtRest(Cluster cluster, Set<Integer> away, Integer... voters) {
+    return atRest(cluster, away, List.of(voters)).stream()
+        .map(id -> cluster.member(id).place().zone())
+        .collect(Collectors.joining());
+  }
+
+  private static List<Integer> atRest(Cluster cluster, Set<Integer> away, List<Integer> voters) {
+    List<Integer> next = new VoterPlan(cluster, voters.getLast(), away, away).step(voters);
+    return next.equals(voters) ? voters : atRest(cluster, away, next);
   }
 
   @Test
