@@ -42,7 +42,7 @@ public final class EmbeddedNode implements AutoCloseable {
   private final NettyNetwork network;
   private final Machine machine;
   private final RaftLedger ledger;
-  private final List<Door> doors;
+  private final Node.Serving serving;
 
   private EmbeddedNode(Path folder, Settings settings, UnaryOperator<Host> change)
       throws IOException {
@@ -62,7 +62,7 @@ public final class EmbeddedNode implements AutoCloseable {
         new Machine(
             new LocalDisk(folder), network, settings, meters, brokenInvariants::add, HEAP_BYTES);
     ledger = LedgerStart.of(config, machine, network);
-    doors = Node.serve(config, change.apply(machine), ledger, null, () -> {}).doors();
+    serving = Node.serve(config, change.apply(machine), ledger, null, () -> {});
   }
 
   /** Founds a cluster of one. Settings are {@code name=value}. */
@@ -93,6 +93,11 @@ public final class EmbeddedNode implements AutoCloseable {
     return ledger;
   }
 
+  /** The qualified names of the system tables, from which all of the catalog's views read. */
+  public List<String> listings() {
+    return serving.listings().stream().map(table -> table.schema() + "." + table.name()).toList();
+  }
+
   public Endpoints endpoints() {
     return Endpoints.onLoopback(port, 1);
   }
@@ -106,7 +111,7 @@ public final class EmbeddedNode implements AutoCloseable {
   @Override
   public void close() {
     List<Throwable> broken = List.copyOf(brokenInvariants);
-    doors.forEach(Door::close);
+    serving.doors().forEach(Door::close);
     ledger.close();
     machine.close();
     machine.awaitClosed();

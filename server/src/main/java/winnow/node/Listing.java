@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -19,7 +18,6 @@ import winnow.base.row.Effort;
 import winnow.base.row.Field;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
-import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.sql.Schemas;
@@ -27,11 +25,6 @@ import winnow.query.sql.catalog.SystemTable;
 
 /** A system table, declared column by column, with one row for each item. */
 final class Listing<T> implements SystemTable {
-  private static final Set<String> DEFINITIONS =
-      Identifiers.words(
-          "tables table_sizes extents columns roles views view_columns view_reads grants privileges changes subscriptions meters coverage"
-              + " materialized_views _tables _views _classes _attributes");
-
   /** What an item takes until its row is made, beside the texts that the catalog holds anyway. */
   private static final int ITEM_BYTES = 64;
 
@@ -44,6 +37,7 @@ final class Listing<T> implements SystemTable {
   private final List<Function<T, String>> texts = new ArrayList<>();
   private final List<Field> fields = new ArrayList<>();
   private final List<Function<List<T>, Column>> columns = new ArrayList<>();
+  private boolean isPublic;
 
   Listing(String name, Function<LedgerState, List<T>> items) {
     this("sys." + name, (state, _) -> items.apply(state).stream());
@@ -59,6 +53,12 @@ final class Listing<T> implements SystemTable {
   static <T> Listing<T> streaming(
       String qualifiedName, BiFunction<LedgerState, Schemas, Stream<T>> items) {
     return new Listing<>(qualifiedName, items);
+  }
+
+  /** See {@link #isPublic}. */
+  Listing<T> forEveryone() {
+    isPublic = true;
+    return this;
   }
 
   /** The name of the table or view that the row is about, or of its key. */
@@ -115,8 +115,8 @@ final class Listing<T> implements SystemTable {
   }
 
   @Override
-  public boolean listsDefinitions() {
-    return DEFINITIONS.contains(name);
+  public boolean isPublic() {
+    return isPublic;
   }
 
   @Override

@@ -52,7 +52,7 @@ public final class Node {
   private static final int EXIT_BROKEN = 70;
 
   /** The doors that clients come in by, and the way to end their service. */
-  record Serving(List<Door> doors, OrderlyStop stop) {}
+  record Serving(List<Door> doors, List<SystemTable> listings, OrderlyStop stop) {}
 
   private Node() {}
 
@@ -161,7 +161,8 @@ public final class Node {
                 tls),
             PgServer.start(host, sessions, Addresses.resolve(config.listen()), tls));
     RestartMark mark = new RestartMark(host, ledger, data.stock());
-    return new Serving(doors, new OrderlyStop(host, ledger, mark, doors, engine::isWorking));
+    return new Serving(
+        doors, system, new OrderlyStop(host, ledger, mark, doors, engine::isWorking));
   }
 
   private static void leave(WinnowException refusal) {

@@ -104,6 +104,11 @@ final class StatActivity implements SystemTable {
   }
 
   @Override
+  public boolean isPublic() {
+    return true;
+  }
+
+  @Override
   public List<Field> fields() {
     return fields;
   }

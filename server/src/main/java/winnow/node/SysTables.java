@@ -84,6 +84,7 @@ final class SysTables {
   static List<SystemTable> all(Ledger ledger, Health health, Volumes volumes) {
     return List.of(
         new Listing<>("nodes", _ -> nodes(health.look().state()))
+            .forEveryone()
             .number("id", n -> n.member.id())
             .text("sql", n -> n.member.place().sql())
             .text("http", n -> n.member.place().http())
@@ -186,6 +187,7 @@ final class SysTables {
                 role -> role.rights().stream().map(Right::word).collect(Collectors.joining(",")))
             .number("connection_limit", StoredRole::connectionLimit),
         new Listing<KeyMap.Range>("key_ranges", s -> s.keyMap().ranges())
+            .forEveryone()
             .number("hash_from", KeyMap.Range::from)
             .number("hash_to", KeyMap.Range::to)
             .text("copies", r -> list(r.copies())));

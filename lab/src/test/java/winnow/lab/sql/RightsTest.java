@@ -1,6 +1,7 @@
 package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.sql.Refusal.refused;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.Sql;
 import winnow.node.EmbeddedNode;
 
@@ -145,11 +147,57 @@ class RightsTest {
       assertThat(rows(feed, "TABLE b")).containsExactlyInAnyOrder("1", "2");
       refused("42501", feed, "INSERT INTO b VALUES (3)");
 
-      execute(
-          admin,
-          "DROP TABLE a; CREATE TABLE a (k int PRIMARY KEY); DROP ROLE xlon; CREATE ROLE xlon");
+      execute(admin, "DROP TABLE a; CREATE TABLE a (k int PRIMARY KEY)");
       refused("42501", feed, "TABLE a");
-      refused("42501", feed, "TABLE b");
+    }
+    execute(admin, "DROP ROLE xlon; CREATE ROLE xlon");
+    try (Connection namesake = as("xlon")) {
+      refused("42501", namesake, "TABLE b");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"COMMIT", "FETCH 1 FROM c", "TABLE logins", "SELECT query FROM pg_stat_activity"})
+  void aConnectionEndsWithItsRole(String next) throws SQLException {
+    execute(admin, "CREATE ROLE leaver; GRANT ALL ON trades TO leaver");
+    try (Connection old = as("leaver")) {
+      execute(old, "DECLARE c CURSOR WITH HOLD FOR TABLE trades");
+      execute(old, "BEGIN; INSERT INTO trades VALUES (-1)");
+      execute(admin, "DROP ROLE leaver");
+      String connected = "SELECT pid FROM pg_stat_activity WHERE usename = 'leaver'";
+      for (int waited = 0; !rows(admin, connected).isEmpty() && waited < 10_000; waited += 10) {
+        Pause.millis(10);
+      }
+      assertThatThrownBy(() -> execute(old, next)).isInstanceOf(SQLException.class);
+      assertThat(old.isValid(10)).isFalse();
+    }
+    assertThat(rows(admin, "SELECT id FROM trades WHERE id = -1")).isEmpty();
+  }
+
+  @Test
+  void noListingNamesWhatARoleMayNotSee() throws SQLException {
+    execute(
+        admin,
+        """
+        CREATE TABLE veiled_t (veiled_k int, veiled_v int, PRIMARY KEY (veiled_k, veiled_v))
+          WITH (version_column = veiled_v, retention = '90 days');
+        CREATE VIEW veiled_view AS TABLE veiled_t;
+        CREATE MATERIALIZED VIEW veiled_sums AS SELECT veiled_k, count(*) FROM veiled_t GROUP BY 1;
+        CREATE ROLE veiled_role; GRANT ALL ON veiled_t TO veiled_role; CREATE ROLE stranger;
+        ALTER ROLE veiled_role SET application_name = 'veiled_job'""");
+    try (Connection other = as("veiled_role");
+        Connection stranger = as("stranger")) {
+      execute(other, "SET application_name = 'veiled_job'; INSERT INTO veiled_t VALUES (1, 1)");
+      List<String> listings = node.listings();
+      assertThat(listings).contains("sys.table_options", "pg_catalog.pg_stat_activity");
+      for (String listing : listings) {
+        assertThat(rows(stranger, "TABLE " + listing))
+            .as(listing)
+            .noneMatch(row -> row.contains("veiled"));
+      }
+    } finally {
+      execute(admin, "DROP TABLE veiled_t CASCADE; DROP ROLE veiled_role, stranger");
     }
   }
 

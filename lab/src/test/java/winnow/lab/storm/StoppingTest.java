@@ -86,7 +86,7 @@ class StoppingTest {
       CompletableFuture<String> outcome =
           startEndless(reader, Sql.number(reader, "SELECT pg_backend_pid()"));
       Sql.execute(admin, "DROP ROLE cat");
-      requireStopped(outcome, "57014");
+      requireStopped(outcome, "57P01");
     }
   }
 

@@ -136,7 +136,7 @@ public final class HttpServer implements Door.Protocol {
           text(
               exchange,
               "text/plain; version=0.0.4",
-              ShownLabels.of(login, node.ledger().state().catalog())
+              ShownLabels.of(login, node.ledger().state())
                   .scrape(((PrometheusMeterRegistry) host.meters()).scrape()));
       case "POST /query" ->
           inSession(

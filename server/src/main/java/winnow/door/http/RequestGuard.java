@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,7 @@ final class RequestGuard {
       }
       last = new Proof(given, verifier);
     }
-    return new Session.Login(user, secure);
+    return new Session.Login(user, secure ? Objects.requireNonNull(last).verifier() : null);
   }
 
   private static String decode(String header) {

@@ -19,6 +19,7 @@ import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.role.FailedLogins;
 import winnow.door.session.role.Roles;
+import winnow.door.session.role.Verifier;
 import winnow.door.session.socket.Pipe;
 
 /** The opening of a connection: TLS, the client's name and settings, and its password. */
@@ -66,9 +67,7 @@ final class Startup {
     String user = take(settings, "user", Roles.FIRST_ADMIN);
     String database = take(settings, "database", "winnow");
     addOptions(take(settings, "options", ""), settings);
-    if (tls != null) {
-      authenticate(user);
-    }
+    Verifier proof = tls == null ? null : authenticate(user);
     // Clients that are given no database ask for the one named after the user.
     if (!Set.of("winnow", "postgres").contains(database) && !database.equals(user)) {
       throw new WinnowException(
@@ -78,7 +77,7 @@ final class Startup {
     }
     pipe.admit();
     out.authentication(0, "");
-    return node.open(new Session.Login(user, tls != null), settings, out::notice);
+    return node.open(new Session.Login(user, proof), settings, out::notice);
   }
 
   private void negotiate(@Nullable SslContext granted) {
@@ -147,7 +146,7 @@ final class Startup {
     }
   }
 
-  private void authenticate(String user) {
+  private Verifier authenticate(String user) {
     if (encryption == null) {
       throw new WinnowException(
           new SqlState("28000"),
@@ -156,10 +155,11 @@ final class Startup {
     }
     X509Certificate certificate =
         (X509Certificate) encryption.engine().getSession().getLocalCertificates()[0];
-    if (!new Scram(in, out).proves(node.verifier(user), certificate)) {
+    Verifier verifier = node.verifier(user);
+    if (!new Scram(in, out).proves(verifier, certificate)) {
       FailedLogins.log("SQL", user, pipe.channel().remoteAddress());
-      throw new WinnowException(
-          SqlState.BAD_PASSWORD, "password authentication failed for user \"" + user + "\"");
+      throw Roles.wrongPassword(user);
     }
+    return verifier;
   }
 }

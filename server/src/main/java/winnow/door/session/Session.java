@@ -30,6 +30,8 @@ import winnow.door.session.backend.Cancellation;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.Privilege;
 import winnow.door.session.role.Roles;
+import winnow.door.session.role.SessionRole;
+import winnow.door.session.role.Verifier;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.Transaction;
 import winnow.query.schedule.Priority;
@@ -56,6 +58,7 @@ public final class Session implements AutoCloseable {
   private final Sessions node;
   private final long id;
   private final Login login;
+  private final SessionRole role;
   private final Consumer<Notice> notices;
   private final Variables variables;
   private final Portals portals;
@@ -65,15 +68,18 @@ public final class Session implements AutoCloseable {
   private List<Premise> mandate = List.of();
   private long steps;
   private long queryBytes;
-  private @Nullable Catalog roleCatalog;
-  private Roles.@Nullable Role role;
 
   /**
    * Who is connected.
    *
-   * @param proven false on a node without passwords, where a name that is no role may do anything
+   * @param proof what the password was checked against. It is null on a node without passwords,
+   *     where a name that is no role may do anything.
    */
-  public record Login(String user, boolean proven) {}
+  public record Login(String user, @Nullable Verifier proof) {
+    public Login(String user, boolean unproven) {
+      this(user, null);
+    }
+  }
 
   Session(
       Sessions node,
@@ -85,6 +91,7 @@ public final class Session implements AutoCloseable {
     this.node = node;
     this.id = id;
     this.login = login;
+    role = new SessionRole(login, node.ledger().state());
     this.notices = notices;
     portals = new Portals();
     preparedStatements = new PreparedStatements();
@@ -325,19 +332,11 @@ public final class Session implements AutoCloseable {
 
   /** The role that logged in; null once it is dropped, even if another takes its name. */
   public Roles.@Nullable Role role() {
-    Catalog catalog = node.ledger().state().catalog();
-    if (catalog != roleCatalog) {
-      Roles.Role named = Roles.find(catalog, login.user());
-      boolean same = named != null && role != null && named.id() == role.id();
-      role = same || roleCatalog == null || !login.proven() ? named : null;
-      roleCatalog = catalog;
-    }
-    return role;
+    return access().known();
   }
 
-  private boolean may(Right right) {
-    Roles.Role own = role();
-    return own == null ? !login.proven() : own.may(right);
+  public boolean may(Right right) {
+    return access().may(right);
   }
 
   public void require(Right right, String action) {
@@ -361,7 +360,7 @@ public final class Session implements AutoCloseable {
   }
 
   public Access access() {
-    return new Access(login, role());
+    return role.in(node.ledger().state().catalog());
   }
 
   private WinnowException denied(Right right, String action) {

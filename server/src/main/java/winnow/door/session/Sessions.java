@@ -106,7 +106,7 @@ public final class Sessions {
 
   /** Whether a verifier that was checked earlier is still the user's, as far as this node knows. */
   public boolean isCurrent(String user, Verifier verifier) {
-    return Roles.verifier(ledger.state(), user).text().equals(verifier.text());
+    return Roles.hasVerifier(ledger.state(), user, verifier);
   }
 
   public ClientMemory memory() {

@@ -36,7 +36,7 @@ public final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final long LEAST_HEAP_BYTES = 80 << 20;
   private static final long WATCH_MILLIS = 200;
-  private static final Session.Login LOGIN = new Session.Login("winnow", false);
+  private static final Session.Login LOGIN = new Session.Login("winnow", null);
   private static final Duration QUIET = Duration.ofSeconds(1);
 
   private static final boolean OPTIMISES =

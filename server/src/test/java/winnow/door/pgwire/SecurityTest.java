@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.door.session.Jdbc.copy;
 import static winnow.door.session.Jdbc.firstColumn;
 import static winnow.door.session.Jdbc.refused;
+import static winnow.door.session.Jdbc.refusedAndEnded;
 import static winnow.door.session.Jdbc.run;
 
 import java.net.InetSocketAddress;
@@ -18,10 +19,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.Logs;
 import winnow.base.net.Secrets;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.door.session.LoneNode;
+import winnow.door.session.Session;
 import winnow.door.session.role.Roles;
+import winnow.door.session.syntax.Script;
+import winnow.query.sql.syntax.Sql;
 
 class SecurityTest {
   private LoneNode node;
@@ -84,7 +92,8 @@ class SecurityTest {
 
       run(admin, "REVOKE reader FROM r", "DROP ROLE f");
       refused("42501", reader, "TABLE t");
-      refused("42501", feed, "INSERT INTO t VALUES (3)");
+      refusedAndEnded(feed, "INSERT INTO t VALUES (3)");
+      assertThat(firstColumn(admin, "TABLE t")).containsExactly("1");
     }
     refused("55006", admin, "REVOKE admin FROM winnow");
     refused("55006", admin, "DROP ROLE winnow");
@@ -96,12 +105,54 @@ class SecurityTest {
     try (Connection old = node.connect("user=r&password=old")) {
       run(old, "BEGIN", "ALTER ROLE r PASSWORD 'mine'");
       run(admin, "DROP ROLE r", "CREATE ROLE r PASSWORD 'new' IN ROLE reader");
-      refused("40001", old, "COMMIT");
-      refused("42501", old, "TABLE t");
-      refused("42501", old, "ALTER ROLE r PASSWORD 'mine'");
+      refusedAndEnded(old, "COMMIT");
     }
     refused("28P01", () -> node.connect("user=r&password=mine"));
     node.connect("user=r&password=new").close();
+  }
+
+  /** No door ends this session, as none has yet in the moment after the drop. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSessionHasNothingOfItsRolesNamesake(boolean withPassword) throws SQLException {
+    run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE admin");
+    var login = new Session.Login("r", withPassword ? node.sessions.verifier("r") : null);
+    try (Session old = node.sessions.open(login, Map.of(), _ -> {})) {
+      runIn(old, "BEGIN");
+      runIn(old, "ALTER ROLE r PASSWORD 'mine'");
+      run(admin, "DROP ROLE r", "CREATE ROLE r PASSWORD 'new' IN ROLE admin");
+      Catalog before = node.state().catalog();
+      refusedIn("40001", old, "COMMIT");
+      refusedIn("42501", old, "INSERT INTO t VALUES (1)");
+      refusedIn("42501", old, "ALTER ROLE r PASSWORD 'mine'");
+      assertThat(node.state().catalog()).isEqualTo(before);
+      run(admin, "DROP ROLE r");
+      refusedIn("42501", old, "TABLE t");
+      refusedIn("42501", old, "DROP TABLE t");
+    }
+  }
+
+  @Test
+  void aPasswordDoesNotOpenARoleThatWasMadeAgainWhileItWasChecked() throws SQLException {
+    run(admin, "CREATE ROLE r PASSWORD 'old'");
+    var login = new Session.Login("r", node.sessions.verifier("r"));
+    run(admin, "DROP ROLE r", "CREATE ROLE r PASSWORD 'new' IN ROLE admin");
+    assertThatThrownBy(() -> node.sessions.open(login, Map.of(), _ -> {}))
+        .hasMessageContaining("password authentication failed");
+  }
+
+  private static void runIn(Session session, String sql) {
+    session.run(
+        () -> {
+          session.start(Script.single(Sql.of(sql)), List.of()).close();
+          session.sync();
+        });
+  }
+
+  private static void refusedIn(String state, Session session, String sql) {
+    assertThatThrownBy(() -> runIn(session, sql))
+        .isInstanceOfSatisfying(
+            WinnowException.class, error -> assertThat(error.state().code()).isEqualTo(state));
   }
 
   @Test

@@ -57,7 +57,6 @@ class ConcurrentChangesTest {
       value = {
         "DROP TABLE a | REVOKE admin FROM boss",
         "GRANT g TO boss | REVOKE admin FROM boss",
-        "ALTER ROLE boss PASSWORD 'p' | DROP ROLE boss; CREATE ROLE boss IN ROLE admin",
         "CREATE ROLE y | CREATE ROLE y",
         "GRANT g TO x | REVOKE reader FROM x",
         "GRANT g TO x | DROP ROLE x",

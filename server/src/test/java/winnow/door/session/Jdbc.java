@@ -3,12 +3,14 @@ package winnow.door.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -51,6 +53,16 @@ public final class Jdbc {
     assertThat((Throwable) error).isNotNull();
     assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(state);
     return error.getMessage();
+  }
+
+  /** For a connection whose role was dropped: it is refused at once, and ends in a moment. */
+  public static void refusedAndEnded(Connection connection, String sql) throws SQLException {
+    SQLException error = catchThrowableOfType(SQLException.class, () -> run(connection, sql));
+    assertThat((Throwable) error).isNotNull();
+    for (int waited = 0; connection.isValid(10); waited += 10) {
+      assertThat(waited).as("ms for which the connection has outlived its role").isLessThan(10_000);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
   }
 
   public static String refused(String state, Connection connection, String sql) {

@@ -141,7 +141,7 @@ class LargeTransactionTest {
                 .doesNotThrowAnyException();
 
     try (Session session =
-        node.sessions.open(new Session.Login("loader", false), Map.of(), _ -> {})) {
+        node.sessions.open(new Session.Login("loader", null), Map.of(), _ -> {})) {
       fill(session, "narrow");
       step(session, insert("b", 1));
       assertThatThrownBy(() -> session.run(session::sync))
@@ -295,7 +295,7 @@ class LargeTransactionTest {
   }
 
   private Session cancelledAtEachWrite() {
-    Session session = node.sessions.open(new Session.Login("winnow", false), Map.of(), _ -> {});
+    Session session = node.sessions.open(new Session.Login("winnow", null), Map.of(), _ -> {});
     node.beforeLargeWrite =
         write -> {
           writes.add(write);

@@ -31,7 +31,7 @@ class LockedWritesTest {
   @BeforeEach
   void start(@TempDir Path folder) {
     node = new LoneNode(folder, Map.of(), null);
-    session = node.sessions.open(new Session.Login("winnow", false), Map.of(), _ -> {});
+    session = node.sessions.open(new Session.Login("winnow", null), Map.of(), _ -> {});
     run("CREATE TABLE t (k int PRIMARY KEY)");
     session.run(session::sync);
     assertThat(node.sessions.backends().locks().tryLock(session, "7", true)).isTrue();

@@ -47,7 +47,7 @@ class RehearsalTest {
   void theDrillGoesThroughJudgingAndFreezing() {
     try (ScratchCluster cluster = new ScratchCluster(host, broken::add)) {
       var sessions = cluster.start();
-      Drill drill = new Drill(sessions.open(new Session.Login("winnow", false), Map.of(), _ -> {}));
+      Drill drill = new Drill(sessions.open(new Session.Login("winnow", null), Map.of(), _ -> {}));
       while (sessions.ledger().state().extents().holderSets().isEmpty()) {
         drill.step();
       }
@@ -85,7 +85,7 @@ class RehearsalTest {
     CompletableFuture<Boolean> hadFiles = new CompletableFuture<>();
     try (ScratchCluster cluster = new ScratchCluster(host, broken::add)) {
       var sessions = cluster.start();
-      new Drill(sessions.open(new Session.Login("winnow", false), Map.of(), _ -> {})).step();
+      new Drill(sessions.open(new Session.Login("winnow", null), Map.of(), _ -> {})).step();
       ((MemoryLedger) sessions.ledger())
           .loop()
           .execute(

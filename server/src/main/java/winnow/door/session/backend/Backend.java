@@ -14,6 +14,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.door.session.Session;
 import winnow.door.session.Variable;
+import winnow.door.session.role.Access;
 import winnow.door.session.role.Roles;
 import winnow.door.session.socket.Pipe;
 import winnow.query.plan.Caller;
@@ -45,9 +46,22 @@ public final class Backend implements Caller, AutoCloseable {
       boolean queued,
       String query) {
     /** As a user of another role sees it. */
-    Activity concealed() {
+    Activity concealed(Access viewer) {
+      boolean named = viewer.seesRole(user);
       return new Activity(
-          pid, node, user, application, "", 0, 0, 0, 0, 0, "", false, "<insufficient privilege>");
+          pid,
+          node,
+          named ? user : "",
+          named ? application : "",
+          "",
+          0,
+          0,
+          0,
+          0,
+          0,
+          "",
+          false,
+          "<insufficient privilege>");
     }
   }
 
@@ -56,8 +70,9 @@ public final class Backend implements Caller, AutoCloseable {
   private final Pipe pipe;
   private final int pid;
   private final int secret;
-  private final @Nullable Long roleId;
+
   private final long startMillis;
+  private volatile @Nullable Long roleId;
   private volatile boolean queued;
   private volatile boolean orphaned;
   private volatile long limitMillis;
@@ -176,7 +191,7 @@ public final class Backend implements Caller, AutoCloseable {
   @Override
   public boolean signal(int other, boolean terminate) {
     return WinnowException.await(
-        all.signal(other, new Backends.ByUser(user(), isAdmin(), terminate)));
+        all.signal(other, new Backends.ByUser(user(), access().may(Right.ADMIN), terminate)));
   }
 
   @Override
@@ -188,12 +203,18 @@ public final class Backend implements Caller, AutoCloseable {
     return session.user();
   }
 
-  /** For its own thread. */
-  boolean isAdmin() {
-    Roles.Role role = session.role();
-    return role != null
-        ? role.may(Right.ADMIN)
-        : session.variables().get("is_superuser").equals("on") && !orphaned;
+  /** For its own thread. It fails once the role is dropped, since another may have its name. */
+  Access access() {
+    Access access = session.access();
+    if (access.known() == null && !access.needsNoRole()) {
+      throw roleIsDropped();
+    }
+    return access;
+  }
+
+  private static WinnowException roleIsDropped() {
+    return new WinnowException(
+        new SqlState("57P01"), "terminating connection because its role was dropped");
   }
 
   void stop(boolean terminate) {
@@ -205,16 +226,14 @@ public final class Backend implements Caller, AutoCloseable {
     session.cancel();
   }
 
-  /** Follows its role: the timeout that it has, and whether it still exists. */
+  /** Takes its role's timeout, and ends with its role. */
   void follow(Catalog catalog) {
     Roles.Role role = Roles.find(catalog, user());
     if (roleId != null && (role == null || role.id() != roleId)) {
-      if (!orphaned) {
-        limitToOrphans();
-        // A cursor that waits for its client would otherwise keep its memory, and go on.
-        stop(isIdle() && session.queryBytes() > 0);
-      }
+      pipe.expel(roleIsDropped());
+      orphan();
     } else if (!orphaned) {
+      roleId = role == null ? null : role.id();
       String timeout = Roles.settings(catalog, user()).getOrDefault("statement_timeout", "0");
       limitMillis = role == null || role.may(Right.ADMIN) ? 0 : Variable.millis(timeout);
     }
@@ -231,19 +250,11 @@ public final class Backend implements Caller, AutoCloseable {
     }
   }
 
-  private synchronized boolean isIdle() {
-    return idleStatus != null;
-  }
-
   /** Statements that it had sent already may be yet to start. */
   private void orphan() {
-    limitToOrphans();
-    session.cancel();
-  }
-
-  private void limitToOrphans() {
     orphaned = true;
     limitMillis = ORPHAN_MILLIS;
+    session.cancel();
   }
 
   @Override

@@ -22,6 +22,7 @@ import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.door.session.Session;
+import winnow.door.session.role.Access;
 import winnow.door.session.role.Roles;
 import winnow.door.session.socket.PausedReaders;
 import winnow.door.session.socket.Pipe;
@@ -179,12 +180,13 @@ public final class Backends {
               .call(node, new Count(), CALL_MILLIS)
               .exceptionally(_ -> new Census(List.of())));
     }
-    boolean admin = caller.isAdmin();
+    Access viewer = caller.access();
+    boolean admin = viewer.may(Right.ADMIN);
     List<Backend.Activity> all = new ArrayList<>();
     long bytes = 0;
     for (CompletableFuture<Census> answer : asked) {
       for (Backend.Activity each : WinnowException.await(answer).all) {
-        all.add(admin || each.user().equals(caller.user()) ? each : each.concealed());
+        all.add(admin || each.user().equals(caller.user()) ? each : each.concealed(viewer));
         bytes += ACTIVITY_BYTES + each.query().length();
       }
       Effort.allocating(bytes);

@@ -38,7 +38,6 @@ import winnow.door.session.Sessions;
 import winnow.door.session.definition.Subscription;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.Privilege;
-import winnow.door.session.role.Roles;
 import winnow.query.engine.QueryEngine;
 
 /** What a backup reads. Tables go by their ids, since a name may come to mean another meanwhile. */
@@ -69,8 +68,7 @@ final class BackupReads {
     LedgerState state = awaitRounds(later -> later.order().tail().isEmpty());
     long numbered = state.order().numbered();
     awaitWatermark(numbered);
-    Roles.Role role = session.role();
-    boolean admin = role == null || role.may(Right.ADMIN);
+    boolean admin = session.may(Right.ADMIN);
     Catalog catalog = OldCatalog.converted(state.catalog());
     Catalog allowed = admin ? catalog : withoutPasswords(ChangeLog.without(catalog));
     Map<String, String> properties = new TreeMap<>(allowed.properties());

@@ -14,15 +14,15 @@ import winnow.cluster.ledger.catalog.Grant;
 import winnow.cluster.ledger.catalog.ObjectSet;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.StoredRole;
-import winnow.door.session.Session;
 import winnow.door.session.role.Roles.Role;
 
 /**
  * What one connection may do with tables and views. Safe from any thread.
  *
  * @param known the role that it has now
+ * @param needsNoRole whether it may do anything, as a name that is no role may without passwords
  */
-public record Access(Session.Login login, @Nullable Role known) {
+public record Access(String user, @Nullable Role known, boolean needsNoRole) {
   /** A property that only a {@link #shown} catalog has, if relations or roles are kept from it. */
   static final String PARTIAL = "shown/partly";
 
@@ -35,16 +35,36 @@ public record Access(Session.Login login, @Nullable Role known) {
 
   /** Whether its role is still in this catalog and passes the test, or it needs no role. */
   public boolean passes(Catalog catalog, Predicate<Role> test) {
-    Role own = Roles.find(catalog, login.user());
-    if (login.proven() && (own == null || known == null || own.id() != known.id())) {
-      return false;
-    }
-    return own == null || test.test(own);
+    return in(catalog).passes(test);
+  }
+
+  private boolean passes(Predicate<Role> test) {
+    return known == null ? needsNoRole : test.test(known);
+  }
+
+  public boolean may(Right right) {
+    return passes(own -> own.may(right));
+  }
+
+  /** The same connection under another catalog. A role's namesake is not that role. */
+  Access in(Catalog catalog) {
+    Role named = Roles.find(catalog, user);
+    boolean same = needsNoRole || (named != null && known != null && named.id() == known.id());
+    return new Access(user, same ? named : null, needsNoRole && named == null);
+  }
+
+  /** Whether listings may tell it of the role with this name. */
+  public boolean seesRole(String name) {
+    return seesAll() || passes(own -> own.isIn(name));
+  }
+
+  private boolean seesAll() {
+    return may(Right.READER) || may(Right.FEED);
   }
 
   public void require(Catalog catalog, Privilege privilege, String relation) {
     if (!has(catalog, privilege, relation)) {
-      throw privilege.denied(login.user(), relation);
+      throw privilege.denied(user, relation);
     }
   }
 
@@ -53,11 +73,11 @@ public record Access(Session.Login login, @Nullable Role known) {
    * sees only the relations that it may use, and no roles but its own and its groups.
    */
   public Catalog shown(Catalog catalog) {
-    if (known == null ? !login.proven() : known.may(Right.ADMIN)) {
+    if (may(Right.ADMIN)) {
       return catalog;
     }
     Catalog shown = ChangeLog.without(catalog);
-    if (known != null && (known.may(Right.READER) || known.may(Right.FEED))) {
+    if (seesAll()) {
       return shown;
     }
     List<StoredRole> roles =

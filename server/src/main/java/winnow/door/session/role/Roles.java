@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Ledger;
@@ -87,6 +88,15 @@ public final class Roles {
     byte[] seed = (state.cluster().hashSeed() + user).getBytes(UTF_8);
     byte[] salt = Arrays.copyOf(ScramFunctions.hash(SCRAM_SHA_256, seed), Verifier.SALT_BYTES);
     return new Verifier(Verifier.ITERATIONS, salt, new byte[32], new byte[32]);
+  }
+
+  public static boolean hasVerifier(LedgerState state, String user, Verifier verifier) {
+    return verifier(state, user).text().equals(verifier.text());
+  }
+
+  public static WinnowException wrongPassword(String user) {
+    return new WinnowException(
+        SqlState.BAD_PASSWORD, "password authentication failed for user \"" + user + "\"");
   }
 
   public static @Nullable Role find(Catalog catalog, String name) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.LedgerState;
 import winnow.door.session.Session;
 
 /**
@@ -19,8 +20,9 @@ import winnow.door.session.Session;
 public record ShownLabels(Catalog shown) {
   private static final Pattern LABEL = Pattern.compile("(\\w+)=\"((?:[^\"\\\\]|\\\\.)*+)\"");
 
-  public static ShownLabels of(Session.Login login, Catalog catalog) {
-    return new ShownLabels(new Access(login, Roles.find(catalog, login.user())).shown(catalog));
+  public static ShownLabels of(Session.Login login, LedgerState state) {
+    Catalog catalog = state.catalog();
+    return new ShownLabels(new SessionRole(login, state).in(catalog).shown(catalog));
   }
 
   public String value(String label, String value) {

@@ -30,7 +30,8 @@ public record SystemRows(
     Schemas whole) {
   private static final Set<String> DEFINITIONS =
       Identifiers.words(
-          "columns roles views view_columns grants changes _tables _views _classes _attributes");
+          "columns table_options roles views view_columns view_reads grants privileges changes"
+              + " _tables _views _classes _attributes");
 
   /** Definitions are read as of the statement's arrival. Status is shown also with no majority. */
   public static boolean needsWatermark(Plan.SystemScan scan) {
@@ -44,7 +45,7 @@ public record SystemRows(
 
   public Batches open(Plan.SystemScan scan) {
     SystemTable table = tableOf(scan);
-    if (!table.listsDefinitions()) {
+    if (table.isPublic()) {
       return table.rows(state, whole);
     }
     // Hiding relations from a user takes time for each, and the list of roles needs none.

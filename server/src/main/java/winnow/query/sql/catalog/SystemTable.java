@@ -30,8 +30,11 @@ public interface SystemTable {
    */
   Batches rows(LedgerState state, Schemas whole);
 
-  /** Whether it lists tables, views or roles, and so is given only those that its user may see. */
-  default boolean listsDefinitions() {
+  /**
+   * Whether it takes nothing from the catalog. Any other is given only the part of the catalog that
+   * its user may see, which takes time for each.
+   */
+  default boolean isPublic() {
     return false;
   }
 
