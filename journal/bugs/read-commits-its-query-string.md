@@ -34,7 +34,7 @@ A read can do only one of these:
 | Commit first | This bug. |
 | **Commit first only as a string's last statement, and be refused before that** | It breaks scripts that read midway, which need a `COMMIT` or `winnow.atomic = off`. `psql -c "INSERT ...; SELECT ..."` still works. |
 
-A read in a pipeline still commits first. A pipeline's client can have the read's answer before it sends the statement that fails.
+Up to 0.6.0, a read in a pipeline [still committed first](pipeline-keeps-its-first-rows.md). A pipeline's client can have the read's answer before it sends the statement that fails.
 That answer has returned the row as its key's winner, and a winner never changes once returned, so the row must stay. Only a refusal of the read avoids that.
 So wherever rows stay, as there or after a last read that fails, the error's own message says so: drivers drop warnings.
 `QueryStringsTest` has each case.

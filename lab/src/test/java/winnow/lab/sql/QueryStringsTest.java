@@ -12,6 +12,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,6 +57,7 @@ class QueryStringsTest {
 
   @Test
   void aSubqueryAmongValuesSeesTheRowsOfEarlierStatements() throws SQLException {
+    execute(db, "SET winnow.atomic = off");
     execute(db, "INSERT INTO t VALUES (1); INSERT INTO t VALUES (7), ((SELECT max(k) + 1 FROM t))");
 
     assertThat(rows(db, "TABLE t ORDER BY k")).containsExactly("1", "2", "7");
@@ -65,6 +68,7 @@ class QueryStringsTest {
     try (Connection extended = node.connect(0);
         PreparedStatement insert =
             extended.prepareStatement("INSERT INTO t VALUES ((SELECT count(*) + ? FROM t))")) {
+      execute(extended, "SET winnow.atomic = off");
       for (int row = 0; row < 3; row++) {
         insert.setLong(1, 10);
         insert.addBatch();
@@ -156,7 +160,36 @@ class QueryStringsTest {
   @Test
   void soDoesTheErrorOfAPipeline() throws SQLException {
     try (Connection extended = node.connect(0)) {
-      failsAndSaysThatItsRowStays(extended, "INSERT INTO t VALUES (1); TABLE t; SELECT 1/0");
+      failsAndSaysThatItsRowStays(
+          extended, "SET winnow.atomic = off; INSERT INTO t VALUES (1); TABLE t; SELECT 1/0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE t; INSERT INTO t VALUES (NULL)",
+        "SELECT watermark(); INSERT INTO t VALUES (NULL)",
+        "INSERT INTO t SELECT nullif(k, 1) FROM t",
+        "INSERT INTO t VALUES ((SELECT nullif(max(k), 1) FROM t))",
+        "CREATE TABLE copied (k PRIMARY KEY) AS SELECT nullif(k, 1) FROM t"
+      })
+  void noStringOrPipelineKeepsOneWriteWithoutTheOther(String rest) throws SQLException {
+    try (Connection extended = node.connect(0)) {
+      for (Connection each : List.of(db, extended)) {
+        Refusal.refused("0A000", each, "INSERT INTO t VALUES (1); " + rest);
+        assertThat(rows(each, "TABLE t")).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aPipelinesLastStatementReadsItsRows() throws SQLException {
+    try (Connection extended = node.connect(0);
+        Statement statement = extended.createStatement()) {
+      statement.execute("INSERT INTO t VALUES (1); TABLE t");
+      assertThat(statement.getMoreResults()).isTrue();
+      assertThat(rows(statement.getResultSet())).containsExactly("1");
     }
   }
 

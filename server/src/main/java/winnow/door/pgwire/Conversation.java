@@ -30,6 +30,7 @@ final class Conversation {
   /** After an error in the extended protocol, messages are dropped up to the next Sync. */
   private boolean skipping;
 
+  private boolean inString;
   private boolean moreStatements;
 
   Conversation(Session session, Backend backend, Pipe pipe, Inbox in, Outbox out) {
@@ -41,6 +42,12 @@ final class Conversation {
     in.beforeWaiting(() -> out.releaseUntil(pipe::hasInput));
     answers = new Answers(session, pipe, in, out);
     extended = new ExtendedQuery(session, backend, in, out, answers);
+    session.transaction().findLastStatementBy(this::isLastStatement);
+  }
+
+  /** A client sends Sync or Flush before it waits for an answer, so another message will come. */
+  private boolean isLastStatement() {
+    return inString ? !moreStatements : in.peek() == 'S';
   }
 
   void run() {
@@ -82,12 +89,13 @@ final class Conversation {
   }
 
   private void simpleQuery(int type) {
+    inString = true;
     Script[] script = new Script[1];
     moreStatements = attempt(() -> script[0] = readScript(type));
     while (moreStatements && attempt(() -> runNext(script[0]))) {
       out.flushIfFull();
     }
-    session.setMidString(false);
+    inString = false;
     ready();
   }
 
@@ -106,7 +114,7 @@ final class Conversation {
   private void runNext(Script script) {
     Statement statement = script.next();
     moreStatements = script.hasNext();
-    session.setMidString(moreStatements);
+
     if (statement instanceof Statement.Query) {
       out.releaseAll();
       in.moveBodyToQueries();

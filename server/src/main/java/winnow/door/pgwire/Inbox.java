@@ -88,6 +88,14 @@ final class Inbox implements AutoCloseable {
     return header[0];
   }
 
+  /** The type of the next message, which stays unread. The current one has no bytes left. */
+  int peek() {
+    while (headerBytes == 0) {
+      headerBytes = receive(header, 0, 1, pipe.stallMillis());
+    }
+    return header[0];
+  }
+
   int unread() {
     return unread;
   }

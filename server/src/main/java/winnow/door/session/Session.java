@@ -136,10 +136,7 @@ public final class Session implements AutoCloseable {
     transaction.beginStatement();
   }
 
-  /** Says whether its query string goes on after the statement that starts next. */
-  public void setMidString(boolean goesOn) {
-    transaction.setMidString(goesOn);
-  }
+  
 
   /** Checks and plans a statement. A null or missing parameter type is inferred. */
   public Prepared prepare(Statement statement, List<@Nullable Type> declared) {

@@ -109,23 +109,27 @@ public final class SessionQuery {
 
   /** Runs a whole statement's query, which sees what an implicit transaction wrote before it. */
   Batches start(List<Argument> arguments) {
-    storeRowsThatItReads();
-    return run(arguments);
+    storeRowsThatItReads(false);
+ return run(arguments);
   }
 
   /**
-   * Commits an implicit transaction so far, if the query must see its rows, and says whether it
+   * Commits an implicit transaction so far, if this query of a write must see its rows, and says whether it
    * did. That divides the transaction, so a query of other tables or of the past leaves it as it
    * is, as does one that would be refused.
    */
   public boolean storeRowsThatItReads() {
+    return storeRowsThatItReads(true);
+  }
+
+  private boolean storeRowsThatItReads(boolean forWrite) {
     boolean must =
         session.transaction().hasImplicitRows()
             && (plan.tables().isEmpty() ? plan.showsWatermark() : readsOwnRows())
             && session.variables().asOf() == null;
     if (must) {
       requireRights(session.transaction().changes().over(node.ledger().state()));
-      session.transaction().storeForRead();
+      session.transaction().storeForRead(forWrite);
     }
     return must;
   }

@@ -183,6 +183,7 @@ class TransactionTest {
 
   @Test
   void aTableMadeFromTheRowsOfItsQueryStringHasThem() throws SQLException {
+    run(db, "SET winnow.atomic = off");
     run(db, "INSERT INTO t VALUES (1); CREATE TABLE u (PRIMARY KEY (k)) AS TABLE t");
     assertThat(node.rows()).containsExactly("1", "1");
   }

@@ -1,5 +1,6 @@
 package winnow.door.session.transaction;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ public final class Transaction {
   private boolean caughtUp;
   private boolean queried;
   private boolean inStatement;
-  private boolean midString;
+  private BooleanSupplier isLastStatement = () -> true;
 
   /** Says what of it has been committed ahead of its end, if anything has. */
   private @Nullable String committedPart;
@@ -338,19 +339,23 @@ public final class Transaction {
     return status == Session.Status.IDLE && !written().isEmpty();
   }
 
-  public void setMidString(boolean goesOn) {
-    midString = goesOn;
+  /** The door's test of whether the running statement ends its query string or pipeline. */
+  public void findLastStatementBy(BooleanSupplier test) {
+    isLastStatement = test;
   }
 
   /**
-   * Stores what an implicit transaction has written so far. That is refused if statements are known
-   * to follow, since their failure could not undo it.
+   * Stores what an implicit transaction has written so far. That is refused unless it is all that
+   * the transaction writes, since a later failure could not undo it.
+   *
+   * @param writes whether the reading statement stores rows itself
    */
-  public void storeForRead() {
-    if (midString && session.variables().atomic()) {
+  public void storeForRead(boolean writes) {
+    if (session.variables().atomic() && (writes || !isLastStatement.getAsBoolean())) {
       throw new WinnowException(
           SqlState.NOT_SUPPORTED,
-          "only the last statement of a query string can read the rows of those before it",
+          "only the last statement of a query string or pipeline can read the rows of those before it,"
+              + " and only if it stores none",
           "Put COMMIT before this statement, or send it separately."
               + " With SET winnow.atomic = off, such a read commits what came before it.");
     }
