@@ -133,6 +133,8 @@ class BackupTest {
       assertThat(resumed).isBetween(saved + (1L << 40), 1L << 53);
       for (long unknown : List.of(saved + 1, resumed - 1)) {
         assertThatThrownBy(() -> asOf(db, unknown, REPORT)).hasMessageContaining("gap");
+        assertThatThrownBy(() -> rows(db, "SELECT id FROM trades WHERE _seq >= " + unknown))
+            .hasMessageContaining("gap");
       }
       assertThatThrownBy(() -> asOf(db, beforeRestore, REPORT))
           .hasMessageContaining("no watermark is known");

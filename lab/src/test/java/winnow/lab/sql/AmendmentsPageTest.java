@@ -47,9 +47,9 @@ class AmendmentsPageTest {
       assertThat(answers).isGreaterThanOrEqualTo(3);
 
       execute(db, "ALTER TABLE events EXPIRE BEFORE " + close);
-      assertThat(rows(db, "SELECT sum(unknown) FROM (" + sql + ") changes"))
+      assertThat(Refusal.refused("22P02", db, sql))
           .as("the page's last query, once the first versions of T1 and T2 have expired")
-          .containsExactly("2");
+          .containsPattern("version of T[12] has expired");
     }
   }
 }

@@ -168,6 +168,69 @@ class SwappedCopyTest {
     assertThat(number(admin, "SELECT count(*) FROM sys.changes")).isGreaterThan(logged);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t@ RENAME TO old@; ALTER TABLE next@ RENAME TO t@",
+        "DROP TABLE t@ CASCADE; ALTER TABLE next@ RENAME TO t@",
+        "DROP TABLE t@ CASCADE; COMMIT; ALTER TABLE next@ RENAME TO t@",
+        "CREATE TABLE third@ (PRIMARY KEY (id)) AS TABLE next@; DROP TABLE next@, t@ CASCADE; ALTER TABLE third@ RENAME TO t@"
+      })
+  void aLaterTransactionSwapsACopyInOnlyOnceItHasCaughtUp(String swap) throws SQLException {
+    run(admin, COPY + "TABLE t@");
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    assertThat(Refusal.refused("55000", () -> run(feed, swap))).contains("rows that have arrived");
+
+    run(admin, "INSERT INTO next@ SELECT id FROM t@ WHERE id > 2");
+    run(admin, "BEGIN; INSERT INTO next@ TABLE t@; ROLLBACK");
+    Refusal.refused("55000", () -> run(feed, swap));
+
+    run(admin, "INSERT INTO next@ SELECT id FROM t@ WHERE _seq >= 0");
+    run(feed, swap);
+    assertThat(count()).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyDoesNotTakeTheNameThatItsSourceHasLeft() throws SQLException {
+    run(admin, "INSERT INTO spare@ TABLE v@");
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    run(admin, "ALTER TABLE t@ RENAME TO old@");
+    Refusal.refused("55000", () -> run(admin, "ALTER TABLE spare@ RENAME TO t@"));
+
+    run(admin, "INSERT INTO spare@ TABLE old@; ALTER TABLE spare@ RENAME TO t@");
+    assertThat(count()).isEqualTo(2);
+    run(admin, "DROP TABLE old@ CASCADE");
+  }
+
+  @Test
+  void rowsThatArriveDuringALaterSwapCountToo() throws SQLException {
+    run(admin, COPY + "TABLE t@");
+    run(admin, "BEGIN" + SWAP);
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    assertThatThrownBy(() -> execute(admin, "COMMIT")).hasMessageContaining("Stop the feeds");
+    assertThat(count()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXPIRE BEFORE %d", "CLOSE id BEFORE 2", "ADD fee int"})
+  void aCopyThatLacksKeysOrColumnsIsSwappedInOnlyOnPurpose(String change) throws SQLException {
+    run(admin, COPY + "TABLE t@");
+    run(admin, "ALTER TABLE t@ " + change.formatted(number(admin, "SELECT watermark()")));
+    Refusal.refused("55000", () -> run(admin, SWAP));
+
+    run(admin, "SET winnow.check_copies = off" + SWAP);
+    run(feed, "DROP TABLE old@ CASCADE");
+    assertThat(count()).isEqualTo(1);
+  }
+
+  @Test
+  void aTableOfTotalsDoesNotKeepItsSourceFromBeingDropped() throws SQLException {
+    run(admin, "CREATE TABLE totals@ (PRIMARY KEY (n)) AS SELECT count(*) AS n FROM t@");
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    run(admin, "DROP TABLE t@ CASCADE");
+    Refusal.refused("42P01", () -> run(admin, "TABLE t@"));
+  }
+
   /** The feeds pause for about as long as a swap takes, so that many swaps meet rows in flight. */
   @ParameterizedTest
   @ValueSource(strings = {"", "; INSERT INTO t@ VALUES (-1)"})

@@ -28,6 +28,7 @@ public sealed interface CatalogCommand extends Command
     return !(this instanceof StagingCommand.Publish
         || this instanceof AddColumn
         || this instanceof Require
+        || (this instanceof SetProperty set && TableSources.owns(set.name()))
         || this instanceof RelationCommand.PutView
         || this instanceof RelationCommand.Log
         || this instanceof RoleCommand.AddGrants);

@@ -1,7 +1,6 @@
 package winnow.cluster.ledger;
 
 import java.util.Map;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -59,20 +58,37 @@ public final class Restoration {
   /** Refuses a read of half a backup, or at a watermark whose rows stayed in the old cluster. */
   public static void requireReadable(Catalog catalog, long watermark) {
     requireNone(catalog);
-    SortedMap<String, String> gaps = catalog.properties(GAP);
-    gaps.forEach(
-        (name, resumed) -> {
-          long saved = Long.parseLong(name.substring(GAP.length()));
-          if (saved < watermark && watermark < Long.parseLong(resumed)) {
-            throw new WinnowException(
-                SqlState.INVALID_PARAMETER,
-                "watermark " + watermark + " lies in a gap that the restore of a backup left",
-                (saved == 0 ? "No earlier watermark was kept" : "The backup ended at " + saved)
-                    + ", and this cluster went on from "
-                    + resumed
-                    + ".");
-          }
-        });
+    Gap gap = gapAround(catalog, watermark);
+    if (gap != null) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "watermark " + watermark + " lies in a gap that the restore of a backup left",
+          (gap.saved == 0 ? "No earlier watermark was kept" : "The backup ended at " + gap.saved)
+              + ", and this cluster went on from "
+              + gap.resumed
+              + ".");
+    }
+  }
+
+  /** The numbers between a backup's watermark and the first that was given after its restore. */
+  public record Gap(long saved, long resumed) {}
+
+  public static boolean hasGaps(Catalog catalog) {
+    return !catalog.properties(GAP).isEmpty();
+  }
+
+  /** Null unless only the cluster that a backup came from can have had this watermark. */
+  public static @Nullable Gap gapAround(Catalog catalog, long watermark) {
+    for (Map.Entry<String, String> each : catalog.properties(GAP).entrySet()) {
+      Gap gap =
+          new Gap(
+              Long.parseLong(each.getKey().substring(GAP.length())),
+              Long.parseLong(each.getValue()));
+      if (gap.saved < watermark && watermark < gap.resumed) {
+        return gap;
+      }
+    }
+    return null;
   }
 
   /**

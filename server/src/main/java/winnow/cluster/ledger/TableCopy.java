@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.catalog.TableLifetime;
@@ -17,13 +18,12 @@ public record TableCopy(long table, String name, long watermark) {
    * column has been added or renamed. Nor can a copy have the keys of expired rows.
    */
   void requireWhole(LedgerState state) {
-    TableLifetime lifetime = state.catalog().objects().lifetimeOf(table);
-    if (lifetime.floor().seq() > 0 || !lifetime.closed().closings().isEmpty()) {
+    if (hasEndedRows(state)) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
           "table \"%s\" cannot give way to a copy, which would lack its expired keys and closed period"
               .formatted(name),
-          "Late resends would win in the copy. If none can come, rename or drop the table in a transaction of its own.");
+          "Late resends would win in the copy. If none can come, SET winnow.check_copies = off.");
     }
     if (hasLaterRows(state.extents())) {
       throw new WinnowException(
@@ -32,11 +32,32 @@ public record TableCopy(long table, String name, long watermark) {
               .formatted(name),
           "Stop the feeds first, and then run the transaction again.");
     }
-    if (state.catalog().objects().past().of(table).columns().hasGivenAnyAfter(watermark)) {
+    if (hasLaterColumns(state)) {
       throw CatalogCommit.conflict(
           "the columns of table \"%s\" have changed since this transaction copied from it"
               .formatted(name));
     }
+  }
+
+  /** In words, what {@link #requireWhole} would miss in the copy; null if nothing. */
+  public @Nullable String lack(LedgerState state) {
+    if (hasEndedRows(state)) {
+      return "its expired keys and closed period, so that late resends would win";
+    } else if (hasLaterRows(state.extents())) {
+      return "the rows that have arrived since watermark " + watermark;
+    }
+    return hasLaterColumns(state)
+        ? "the changes to its columns since watermark " + watermark
+        : null;
+  }
+
+  private boolean hasEndedRows(LedgerState state) {
+    TableLifetime lifetime = state.catalog().objects().lifetimeOf(table);
+    return lifetime.floor().seq() > 0 || !lifetime.closed().closings().isEmpty();
+  }
+
+  private boolean hasLaterColumns(LedgerState state) {
+    return state.catalog().objects().past().of(table).columns().hasGivenAnyAfter(watermark);
   }
 
   private boolean hasLaterRows(Extents extents) {

@@ -27,6 +27,13 @@ final class PastCatalogs {
   private final Cache<AsOf, PastNames.Moment> moments =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(KEPT_MOMENTS).build();
 
+  private final ClosedRows closedRows = new ClosedRows();
+
+  /** The least watermark at which a live read may see this state's catalog. */
+  long firstWatermarkOf(LedgerState state) {
+    return Math.max(state.barriers().shownAt(), closedRows.endSeq(state.catalog()));
+  }
+
   /** Null unless a query has lately been prepared for it. Each run finds it anew. */
   PastNames.@Nullable Moment momentOf(AsOf asOf) {
     return moments.getIfPresent(asOf);

@@ -28,6 +28,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
 
   static ReadPoint choose(Sessions node, Session session) {
     LedgerState state = session.transaction().catchUp();
+    Restoration.requireNone(state.catalog());
     ReadPoint point =
         switch (session.variables().asOf()) {
           case null -> live(node, session, state);
@@ -113,13 +114,13 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
 
   /** A state whose watermark has this number, and the rows that came with its catalog. */
   private static LedgerState covering(Sessions node, LedgerState state, long needed) {
-    if (covers(state, needed)) {
+    if (covers(node, state, needed)) {
       return state;
     }
-    Sequencer.hurry(node.host(), node.ledger(), Math.max(needed, state.barriers().shownAt()));
+    Sequencer.hurry(node.host(), node.ledger(), required(node, state, needed));
     try {
       return WinnowException.await(
-          node.ledger().await(later -> covers(later, needed), PATIENCE_MILLIS));
+          node.ledger().await(later -> covers(node, later, needed), PATIENCE_MILLIS));
     } catch (WinnowException late) {
       if (!late.state().equals(SqlState.UNAVAILABLE)) {
         throw late;
@@ -127,13 +128,17 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
       throw new WinnowException(
           SqlState.UNAVAILABLE,
           "the watermark has not reached %s, which this connection must see"
-              .formatted(Math.max(needed, state.barriers().shownAt())),
+              .formatted(required(node, state, needed)),
           "Try again. sys.coverage shows what holds it back.",
           late);
     }
   }
 
-  private static boolean covers(LedgerState state, long needed) {
-    return state.watermark() >= Math.max(needed, state.barriers().shownAt());
+  private static long required(Sessions node, LedgerState state, long needed) {
+    return Math.max(needed, node.pastCatalogs().firstWatermarkOf(state));
+  }
+
+  private static boolean covers(Sessions node, LedgerState state, long needed) {
+    return state.watermark() >= required(node, state, needed);
   }
 }

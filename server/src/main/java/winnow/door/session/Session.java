@@ -136,8 +136,6 @@ public final class Session implements AutoCloseable {
     transaction.beginStatement();
   }
 
-  
-
   /** Checks and plans a statement. A null or missing parameter type is inferred. */
   public Prepared prepare(Statement statement, List<@Nullable Type> declared) {
     transaction.admit(statement);

@@ -40,6 +40,7 @@ public final class SessionQuery {
   private QueryEngine.Prepared plan;
   private Set<Integer> keys = Set.of();
   private Set<Integer> plannedKeys = keys;
+  private long readAt;
 
   public SessionQuery(Sessions node, Session session, String sql, List<@Nullable Type> declared) {
     this.node = node;
@@ -110,13 +111,13 @@ public final class SessionQuery {
   /** Runs a whole statement's query, which sees what an implicit transaction wrote before it. */
   Batches start(List<Argument> arguments) {
     storeRowsThatItReads(false);
- return run(arguments);
+    return run(arguments);
   }
 
   /**
-   * Commits an implicit transaction so far, if this query of a write must see its rows, and says whether it
-   * did. That divides the transaction, so a query of other tables or of the past leaves it as it
-   * is, as does one that would be refused.
+   * Commits an implicit transaction so far, if this query of a write must see its rows, and says
+   * whether it did. That divides the transaction, so a query of other tables or of the past leaves
+   * it as it is, as does one that would be refused.
    */
   public boolean storeRowsThatItReads() {
     return storeRowsThatItReads(true);
@@ -139,7 +140,7 @@ public final class SessionQuery {
    * replaces a table before the first row has come, it starts over with the new one.
    */
   public Batches run(List<Argument> arguments) {
-    if (!plan.needsWatermark() || session.transaction().isPinned()) {
+    if (!needsWatermark() || session.transaction().isPinned()) {
       return attempt(arguments, null);
     }
     long step = session.step();
@@ -152,10 +153,18 @@ public final class SessionQuery {
         isOnlyReader);
   }
 
+  /** What a block learns of its tables must hold for its later reads of them. */
+  private boolean needsWatermark() {
+    return plan.needsWatermark()
+        || (plan.listsTables()
+            && session.status() != Session.Status.IDLE
+            && session.variables().asOf() == null);
+  }
+
   /** With {@code mayMove}, a live read can go on to a later watermark for as long as that holds. */
   private Batches attempt(List<Argument> arguments, @Nullable BooleanSupplier mayMove) {
     Transaction transaction = session.transaction();
-    ReadPoint point = plan.needsWatermark() ? ReadPoint.choose(node, session) : null;
+    ReadPoint point = needsWatermark() ? ReadPoint.choose(node, session) : null;
     LedgerState real = point == null ? node.ledger().state() : point.state();
     long watermark = point == null ? real.watermark() : point.watermark();
     LedgerState state = seen(point == null ? PastNames.Moment.NOW : point.moment(), real);
@@ -171,6 +180,7 @@ public final class SessionQuery {
     if (point != null) {
       refuseOwnRows();
       transaction.noteRead(plan.tables(), watermark);
+      readAt = watermark;
     }
     Variables variables = session.variables();
     boolean outsider =
@@ -188,7 +198,9 @@ public final class SessionQuery {
                     transaction.nowMicros(),
                     transaction.statementMicros(),
                     variables.all(),
-                    access::shown,
+                    point == null || point.chosen()
+                        ? access::shown
+                        : catalog -> ClosedRows.coveredBy(access.shown(catalog), watermark),
                     table -> !outsider || mayRead(access, state.catalog(), table),
                     mayMove == null || variables.asOf() != null || state != real
                         ? null
@@ -217,6 +229,11 @@ public final class SessionQuery {
       access.require(state.catalog(), Privilege.SELECT, relation);
     }
     return access;
+  }
+
+  /** Says that the rows of its last run have gone into this table. */
+  public void noteCopiedTo(Table table) {
+    session.transaction().noteCopy(table, plan, readAt);
   }
 
   /** Whether it reads a table to which the transaction has added rows. */

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.value.Times;
 import winnow.cluster.ledger.Release;
+import winnow.query.engine.QueryEngine;
 import winnow.query.schedule.Priority;
 
 /**
@@ -52,6 +53,8 @@ public record Variable(String name, String initial, Function<String, @Nullable S
               new Variable("winnow.fresh", "off", Variable::onOrOff),
               new Variable("winnow.cache", "on", Variable::onOrOff),
               new Variable("winnow.atomic", "on", Variable::onOrOff),
+              new Variable(QueryEngine.CHECK_POSITIONS, "on", Variable::onOrOff),
+              new Variable("winnow.check_copies", "on", Variable::onOrOff),
               matching(Priority.SETTING, Priority.NORMAL.word(), "low|normal|high"),
               new Variable("TimeZone", "UTC", Variable::zone),
               new Variable("statement_timeout", "0", Variable::duration),

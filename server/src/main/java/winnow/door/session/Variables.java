@@ -104,6 +104,11 @@ public final class Variables {
     return get("winnow.atomic").equals("on");
   }
 
+  /** Whether a table is kept from giving way to a copy that lacks some of it. */
+  public boolean checksCopies() {
+    return get("winnow.check_copies").equals("on");
+  }
+
   public boolean readOnly() {
     return readOnly;
   }

@@ -152,9 +152,12 @@ final class Writes {
     query.fillKeys(target::isKey);
     try (Batches selected = query.run(arguments)) {
       refuseChangedParameters(query, arguments, target);
-      return load(
-          target.table(),
-          new SelectedRows(selected, query.fields(), target, session.variables().zone()));
+      long rows =
+          load(
+              target.table(),
+              new SelectedRows(selected, query.fields(), target, session.variables().zone()));
+      query.noteCopiedTo(target.table());
+      return rows;
     }
   }
 }

@@ -23,11 +23,10 @@ import winnow.query.engine.LowerBounds.Start;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
-import winnow.query.read.ExpiredRows;
 
 /**
- * Refuses a statement that asks for a table's rows from a {@code _seq} between 0 and its floor, as
- * a job does that follows the table and has fallen behind.
+ * Refuses a statement that asks for a table's rows from one of its {@link VoidPositions}, as a job
+ * does that follows the table and has fallen behind.
  *
  * <p>It carries each condition's lower bounds down the plan to the scans, so the refusal does not
  * depend on how the plan is run.
@@ -47,12 +46,12 @@ final class Followers {
 
   /** Takes a planner's plan. */
   static void requireStartsKept(Query query, Plan plan) {
-    if (!query.state().catalog().objects().lifetimes().isEmpty()) {
+    if (query.context().checksPositions()
+        && Plans.has(
+            plan,
+            each -> each instanceof Plan.Scan scan && new VoidPositions(query, scan).mayExist())) {
       Followers followers = new Followers(query);
-      if (Plans.has(
-          plan, each -> each instanceof Plan.Scan scan && followers.positions.floorOf(scan) > 0)) {
-        followers.check(followers.withArguments(plan), OPEN);
-      }
+      followers.check(followers.withArguments(plan), OPEN);
     }
   }
 
@@ -70,10 +69,11 @@ final class Followers {
           default -> Expr.Literal.TRUE;
         };
     Start start = new All(List.of(above, LowerBounds.of(condition, true)));
-    if (plan instanceof Plan.Scan scan && positions.floorOf(scan) > 0) {
-      long first = firstSeq(start, scan);
-      if (isExpired(first, scan)) {
-        throw ExpiredRows.missedByFollower(scan.table(), first, positions.floorOf(scan));
+    if (plan instanceof Plan.Scan scan) {
+      VoidPositions voided = new VoidPositions(query, scan);
+      WinnowException refusal = voided.mayExist() ? voided.refusal(firstSeq(start, scan)) : null;
+      if (refusal != null) {
+        throw refusal;
       }
     }
     List<Plan> inputs = plan.children();
@@ -146,14 +146,14 @@ final class Followers {
         if (readsRowNumber(source, position) && seeksByKey(join, side)) {
           return OPEN;
         }
-      } else if (readsRowNumber(join.children().get(side), value)) {
+      } else if (bound.counts() && readsRowNumber(join.children().get(side), value)) {
         position = positions.withOtherSideAsConstants(join, side, bound.position());
       }
     }
     if (position == null) {
       return OPEN;
     }
-    Start start = new Bound(value, position, bound.strict(), source).solved();
+    Start start = bound.of(value, position, source);
     boolean isOfGroup = beneath(plan, side, uncast(bound.value())) == null;
     return isOfGroup ? besideAllRows(start) : start;
   }
@@ -176,15 +176,11 @@ final class Followers {
     return beneath(plan, side, value);
   }
 
-  private boolean isExpired(long firstSeq, Plan.Scan scan) {
-    return firstSeq > 0 && firstSeq < positions.floorOf(scan);
-  }
-
-  /** Of several alternatives, an expired one counts. It is 0 where there is no bound. */
+  /** Of several alternatives, a void one counts. It is 0 where there is no bound. */
   private long firstSeq(Start start, Plan.Scan scan) {
     return switch (start) {
       case Bound bound ->
-          isColumn(bound.value(), scan, Plan.Scan.SEQ) ? positions.firstSeq(bound) : 0;
+          isColumn(bound.value(), scan, Plan.Scan.SEQ) ? positions.firstSeq(bound, scan) : 0;
       case Deferred _ -> 0;
       case All all -> all.terms().stream().mapToLong(term -> firstSeq(term, scan)).max().orElse(0);
       case Least least ->
@@ -192,7 +188,7 @@ final class Followers {
       case Any any -> {
         List<Long> each = any.terms().stream().map(term -> firstSeq(term, scan)).sorted().toList();
         yield each.stream()
-            .filter(seq -> isExpired(seq, scan))
+            .filter(seq -> new VoidPositions(query, scan).refusal(seq) != null)
             .findFirst()
             .orElse(each.isEmpty() ? 0 : each.getFirst());
       }

@@ -58,8 +58,31 @@ final class LowerBounds {
    * {@code value >= position}, or {@code >} if it is strict. Both are numbers.
    *
    * @param source the other side of a join, if the position reads that and not the value's rows
+   * @param byArrival if not null, it compares the two instead, and they may be of any type
    */
-  record Bound(Expr value, Expr position, boolean strict, @Nullable Plan source) implements Leaf {
+  record Bound(
+      Expr value,
+      Expr position,
+      boolean strict,
+      @Nullable Plan source,
+      @Nullable ArrivalBound byArrival)
+      implements Leaf {
+    Bound(Expr value, Expr position, boolean strict, @Nullable Plan source) {
+      this(value, position, strict, source, null);
+    }
+
+    /** False while it waits to be traced to an arrival time. */
+    boolean counts() {
+      return byArrival == null || byArrival.readsArrival();
+    }
+
+    /** The same comparison of other operands. */
+    Start of(Expr newValue, Expr newPosition, @Nullable Plan newSource) {
+      return byArrival == null
+          ? new Bound(newValue, newPosition, strict, newSource).solved()
+          : onOnlyColumn(newValue, newPosition, newSource, byArrival);
+    }
+
     /** The least whole number that passes. */
     Expr leastWhole() {
       return strict
@@ -138,9 +161,21 @@ final class LowerBounds {
       }
       case "<", "<=", ">", ">=" -> {
         List<Expr> falling = function.startsWith(">") == holds ? operands : operands.reversed();
-        yield above(falling.getFirst(), falling.getLast(), function.endsWith("=") != holds);
+        boolean strict = function.endsWith("=") != holds;
+        yield new All(
+            List.of(
+                above(falling.getFirst(), falling.getLast(), strict),
+                byArrival(falling.getFirst(), falling.getLast(), strict)));
       }
-      case "=" -> holds ? new All(List.of(bucket(operands), bucket(operands.reversed()))) : OPEN;
+      case "=" ->
+          holds
+              ? new All(
+                  List.of(
+                      bucket(operands),
+                      bucket(operands.reversed()),
+                      byArrival(operands.getFirst(), operands.getLast(), false),
+                      byArrival(operands.getLast(), operands.getFirst(), false)))
+              : OPEN;
       default -> OPEN;
     };
   }
@@ -200,6 +235,34 @@ final class LowerBounds {
     Expr rest =
         parts.size() == 1 ? call("-", real(value)) : call("-", real(parts.getFirst()), real(value));
     return new All(List.of(start, new Bound(parts.getLast(), rest, strict, null).solved()));
+  }
+
+  /**
+   * Either side may come from an arrival time, as in {@code interval '1 day' > now() - arrived}.
+   */
+  private static Start byArrival(Expr high, Expr low, boolean strict) {
+    String operator = strict ? ">" : ">=";
+    return new All(
+        List.of(
+            onOnlyColumn(high, low, null, new ArrivalBound((a, b) -> call(operator, a, b), false)),
+            onOnlyColumn(
+                low, high, null, new ArrivalBound((a, b) -> call(operator, b, a), false))));
+  }
+
+  private static Start onOnlyColumn(
+      Expr value, Expr position, @Nullable Plan source, ArrivalBound comparison) {
+    if (value.columns().cardinality() != 1) {
+      return OPEN;
+    }
+    Expr column = value;
+    while (!(column instanceof Expr.Ref)) {
+      column =
+          column.operands().stream()
+              .filter(part -> !part.columns().isEmpty())
+              .findFirst()
+              .orElseThrow();
+    }
+    return new Bound(column, position, false, source, comparison.through(value));
   }
 
   /** Of a constant number or truth value, with NULL as 0. NaN for anything else. */

@@ -41,6 +41,17 @@ final class Plans {
     return scans(plan).map(scan -> scan.table().id()).collect(Collectors.toUnmodifiableSet());
   }
 
+  /** See {@link QueryEngine.Prepared#unfilteredTables}. */
+  static Set<Long> unfilteredTables(Plan plan) {
+    return scans(plan)
+        .filter(
+            scan ->
+                scan.filter().columns().stream()
+                    .allMatch(at -> scan.columns().get(at) == Plan.Scan.SEQ))
+        .map(scan -> scan.table().id())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
   static boolean calls(Plan plan, String function) {
     return calls(plan, Set.of(function));
   }
@@ -86,7 +97,7 @@ final class Plans {
             .sum();
   }
 
-  private static boolean calls(Expr expr, Set<String> functions) {
+  static boolean calls(Expr expr, Set<String> functions) {
     return (expr instanceof Expr.Call call && functions.contains(call.function()))
         || expr.operands().stream().anyMatch(operand -> calls(operand, functions));
   }

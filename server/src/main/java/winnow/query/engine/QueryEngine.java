@@ -26,6 +26,9 @@ import winnow.query.schedule.Priority;
  * connection's own (virtual) thread; interrupting that thread cancels the query.
  */
 public interface QueryEngine {
+  /** While this setting is off, a lower bound on {@code _seq} is a filter like any other. */
+  String CHECK_POSITIONS = "winnow.check_positions";
+
   /** A checked and planned query. Immutable, and shared between connections. */
   interface Prepared {
     /** The types of $1, $2 and so on. */
@@ -57,8 +60,18 @@ public interface QueryEngine {
       return needsWatermark();
     }
 
+    /** Whether it reads sys.tables, which outside a block needs no watermark. */
+    default boolean listsTables() {
+      return false;
+    }
+
     /** The ids of the tables that it scans. */
     Set<Long> tables();
+
+    /** Those among them that it scans with no condition, or with one only on {@code _seq}. */
+    default Set<Long> unfilteredTables() {
+      return tables();
+    }
 
     /** The tables and views that its user must have the right to read. */
     default Set<String> relations() {
@@ -119,6 +132,10 @@ public interface QueryEngine {
     boolean usesCache() {
       String setting = settings.getOrDefault("winnow.cache", "on");
       return !(setting.equalsIgnoreCase("off") || setting.equalsIgnoreCase("false"));
+    }
+
+    boolean checksPositions() {
+      return !"off".equals(settings.get(CHECK_POSITIONS));
     }
 
     Context withoutCache() {

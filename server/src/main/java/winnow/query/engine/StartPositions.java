@@ -28,17 +28,8 @@ import winnow.verdict.shard.KeyLookup;
 record StartPositions(Query query) {
   private static final String DATA_EXCEPTION = "22";
 
-  /** 0 for a scan that can have no bound below a floor. */
-  long floorOf(Plan.Scan scan) {
-    return scan.mode() != Plan.Mode.KEYS
-            && scan.columns().contains(Plan.Scan.SEQ)
-            && query.floorOf(scan).isWholeAt(query.watermark())
-        ? query.floorOf(scan).at(query.watermark())
-        : 0;
-  }
-
   /** The least start above 0 that a bound's positions give. */
-  long firstSeq(Bound bound) {
+  long firstSeq(Bound bound, Plan.Scan followed) {
     Plan source = bound.source();
     // Comparing the numbers of many rows in pairs asks which came first, and follows nothing.
     boolean isPosition =
@@ -49,7 +40,15 @@ record StartPositions(Query query) {
     if (!isPosition || Typing.isVolatile(bound.position())) {
       return 0;
     }
-    Expr first = query.execution().foldIfSafe(startAt(bound));
+    ArrivalBound test = bound.byArrival();
+    long floor = new VoidPositions(query, followed).floor();
+    if (!bound.counts() || (test != null && floor == 0)) {
+      return 0;
+    }
+    Expr first =
+        query
+            .execution()
+            .foldIfSafe(test == null ? startAt(bound) : test.start(bound.position(), floor));
     if (source == null) {
       return first instanceof Expr.Literal(Datum.Word(long seq), _) ? seq : 0;
     }
@@ -109,7 +108,7 @@ record StartPositions(Query query) {
 
   /** A position that is an expired row's number would be NULL, and no row would pass it. */
   private void requirePositionKept(Plan position, Plan.Scan scan) {
-    long floor = floorOf(scan);
+    long floor = new VoidPositions(query, scan).floor();
     if (floor == 0) {
       return;
     }

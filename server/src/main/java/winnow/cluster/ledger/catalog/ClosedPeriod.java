@@ -42,6 +42,16 @@ public record ClosedPeriod(int column, List<Closing> closings) {
     return closings.isEmpty() ? NO_BOUND : closings.getLast().bound;
   }
 
+  /** All rows of the closed period are numbered below this. */
+  public long endSeq() {
+    return closings.isEmpty() ? 0 : closings.getLast().seq;
+  }
+
+  /** With only the closings all of whose rows lie below this watermark. */
+  public ClosedPeriod coveredBy(long watermark) {
+    return new ClosedPeriod(column, closings.stream().filter(one -> one.seq <= watermark).toList());
+  }
+
   /** The last closing that a floor has reached. No row below its bound is left, or can come. */
   public Closing passedBy(long floor) {
     for (Closing closing : closings.reversed()) {

@@ -33,6 +33,10 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
     return of(name).stream().filter(meaning -> meaning.until > watermark).toList();
   }
 
+  public boolean hasMeant(String name, long target) {
+    return of(name).stream().anyMatch(meaning -> meaning.target == target);
+  }
+
   public boolean hasGivenAnyAfter(long watermark) {
     return byName.values().stream().flatMap(List::stream).anyMatch(one -> one.from > watermark);
   }

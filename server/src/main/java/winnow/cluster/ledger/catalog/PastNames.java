@@ -62,6 +62,18 @@ public record PastNames(Catalog catalog, PastNames.Moment moment) {
         : all.getLast().isOpen() ? all.getLast().from() : all.getLast().until();
   }
 
+  /** The first watermark at which a table's name meant nothing else, or 0 if it never has. */
+  public static long replacedAt(Catalog catalog, Table table) {
+    CatalogPast past = catalog.objects().past();
+    List<Meaning> others = new ArrayList<>(past.names().from(table.name(), 0));
+    others.removeIf(meaning -> meaning.isOpen() || meaning.target() == table.id());
+    // A table that was made with rows has a meaning before it that only keeps readers out.
+    if (!others.isEmpty() && others.getLast().until() == past.of(table.id()).firstWatermark()) {
+      others.removeLast();
+    }
+    return others.isEmpty() ? 0 : others.getLast().until();
+  }
+
   /** See {@link RelationPast#firstWatermark}. */
   public void requireReadable(long relation, String name) {
     long first = past().of(relation).firstWatermark();

@@ -197,6 +197,9 @@ final class BackupReads {
     String sql =
         "SELECT %s FROM %s.%s WHERE _seq >= %s AND _seq < %s %s"
             .formatted(select, schema, Identifiers.quote(name), from, to, rest);
+    // A backup follows a table by its id, and goes on across a restore's gap.
+    Map<String, String> settings = new TreeMap<>(session.variables().all());
+    settings.put(QueryEngine.CHECK_POSITIONS, "off");
     return node.engine()
         .execute(
             node.engine().prepare(state.catalog(), sql, List.of()),
@@ -207,7 +210,7 @@ final class BackupReads {
                 ZoneOffset.UTC,
                 session.transaction().nowMicros(),
                 session.transaction().statementMicros(),
-                session.variables().all(),
+                settings,
                 access::shown,
                 _ -> true,
                 null));

@@ -87,13 +87,15 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
       return "CREATE TABLE AS";
     }
     try (Batches selected = query.run(List.of())) {
-      return "SELECT "
-          + session.load(
+      long rows =
+          session.load(
               "INSERT",
               create.name(),
               List.of(),
               target ->
                   new SelectedRows(selected, query.fields(), target, session.variables().zone()));
+      query.noteCopiedTo(session.table(create.name()));
+      return "SELECT " + rows;
     }
   }
 

@@ -24,6 +24,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.StagingCommand.Publish;
 import winnow.cluster.ledger.TableCopy;
+import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.old.OldCatalog;
 import winnow.door.session.Sessions;
 
@@ -42,7 +43,7 @@ public final class Changes implements AutoCloseable {
   private final List<Table> staged = new ArrayList<>();
   private final Map<Long, Long> adopted = new HashMap<>();
   private final Premises premises = new Premises();
-  private CopiedTables copied = CopiedTables.NONE;
+  private List<TableCopy> copies = List.of();
   private @Nullable Catalog laidOver;
   private @Nullable Catalog overlay;
 
@@ -95,9 +96,24 @@ public final class Changes implements AutoCloseable {
     premises.add(read, changes.size());
   }
 
-  /** Notes, just before the commit, where the transaction's rows may have come from. */
-  void relyOn(CopiedTables sources) {
-    copied = sources;
+  /**
+   * Notes, just before the commit, where the transaction's rows may have come from.
+   *
+   * @param checked whether no table may give way to a copy that lacks some of it
+   */
+  void relyOn(CopiedTables sources, boolean checked) {
+    LedgerState real = node.ledger().state();
+    copies = new ArrayList<>(checked ? sources.leaving(steps(), real.catalog()) : List.of());
+    sources.added().unknownTo(real.catalog()).forEach(link -> add(link.storing(), "", null));
+    List<TableSources.Link> links = sources.added().over(TableSources.all(real.catalog()));
+    if (links.isEmpty() || CopiedTables.leaving(steps()).isEmpty()) {
+      return;
+    }
+    Swaps swaps = new Swaps(real, over(real).catalog(), links);
+    if (checked) {
+      copies.addAll(swaps.toCheck(copies));
+    }
+    swaps.ended().forEach(link -> add(link.removal(), "", null));
   }
 
   /**
@@ -221,7 +237,7 @@ public final class Changes implements AutoCloseable {
 
   /** The entry that takes these steps, provided that all which the transaction read is still so. */
   CatalogCommit commit(List<Step> steps, List<Table> written) {
-    List<TableCopy> copies = copied.leaving(steps, node.ledger().state().catalog());
+
     return new CatalogCommit(steps, written, new CatalogCommit.Basis(premises.all(), copies));
   }
 

@@ -18,30 +18,36 @@ import winnow.cluster.ledger.TableCopy;
  *
  * @param read by table id, the lowest watermark at which the transaction has read it
  * @param copied those among them that a storing statement has followed
+ * @param added the tables that its queries have filled, for later transactions to check
  */
-record CopiedTables(TreePMap<Long, Long> read, TreePMap<Long, Long> copied) {
-  static final CopiedTables NONE = new CopiedTables(TreePMap.empty(), TreePMap.empty());
+record CopiedTables(TreePMap<Long, Long> read, TreePMap<Long, Long> copied, NewSources added) {
+  static final CopiedTables NONE =
+      new CopiedTables(TreePMap.empty(), TreePMap.empty(), NewSources.NONE);
 
   CopiedTables afterRead(Set<Long> tables, long watermark) {
     TreePMap<Long, Long> all = read;
     for (long table : tables) {
       all = all.plus(table, Math.min(watermark, all.getOrDefault(table, watermark)));
     }
-    return new CopiedTables(all, copied);
+    return new CopiedTables(all, copied, added);
+  }
+
+  CopiedTables with(NewSources changed) {
+    return new CopiedTables(read, copied, changed);
   }
 
   /** Also if it stored no row: the copy of an empty table lacks later rows all the same. */
   CopiedTables afterStoring() {
-    return read == copied ? this : new CopiedTables(read, read);
+    return read == copied ? this : new CopiedTables(read, read, added);
   }
 
   /** Without what was stored since an earlier state. What the client has seen, it still knows. */
   CopiedTables rolledBackTo(CopiedTables earlier) {
-    return new CopiedTables(read, earlier.copied);
+    return new CopiedTables(read, earlier.copied, earlier.added);
   }
 
-  /** Those that these steps rename or drop. */
-  List<TableCopy> leaving(List<CatalogCommit.Step> steps, Catalog catalog) {
+  /** The ids of all that these steps rename, and of the tables that they drop. */
+  static Set<Long> leaving(List<CatalogCommit.Step> steps) {
     Set<Long> leaving = new TreeSet<>();
     for (CatalogCommit.Step step : steps) {
       switch (step.command()) {
@@ -50,6 +56,12 @@ record CopiedTables(TreePMap<Long, Long> read, TreePMap<Long, Long> copied) {
         default -> {}
       }
     }
+    return leaving;
+  }
+
+  /** Those that these steps rename or drop. */
+  List<TableCopy> leaving(List<CatalogCommit.Step> steps, Catalog catalog) {
+    Set<Long> leaving = leaving(steps);
     List<TableCopy> copies = new ArrayList<>();
     copied.forEach(
         (table, watermark) -> {

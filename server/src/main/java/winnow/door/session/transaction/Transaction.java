@@ -1,12 +1,12 @@
 package winnow.door.session.transaction;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -19,6 +19,7 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
+import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.door.session.Notice;
 import winnow.door.session.Session;
@@ -26,6 +27,7 @@ import winnow.door.session.Sessions;
 import winnow.door.session.Variables;
 import winnow.door.session.backend.Backend;
 import winnow.door.session.syntax.Statement;
+import winnow.query.engine.QueryEngine;
 import winnow.rows.ingest.RowWrite;
 
 /** A session's current transaction: begun with BEGIN, or implicit up to the next sync. */
@@ -95,6 +97,12 @@ public final class Transaction {
 
   public void noteRead(Set<Long> tables, long readAt) {
     copied = copied.afterRead(tables, readAt);
+  }
+
+  /** Notes that the rows of a query, which read at this watermark, have gone into a table. */
+  public void noteCopy(Table copy, QueryEngine.Prepared query, long readAt) {
+    Catalog catalog = node.ledger().state().catalog();
+    copied = copied.with(copied.added().afterCopy(copy.id(), query, readAt, catalog));
   }
 
   public void noteStored() {
@@ -454,11 +462,30 @@ public final class Transaction {
       if (changes.size() > 0) {
         changes.relyOn(premisesOfRows());
         changes.relyOn(session.premises());
-        changes.relyOn(copied);
+        changes.relyOn(copied, session.variables().checksCopies());
+      } else {
+        store(copied.added().unknownTo(node.ledger().state().catalog()));
       }
       storeBy(new RowCommit(node, session.id(), rows, permit()));
+      raiseLinks();
     } finally {
       discard();
+    }
+  }
+
+  private void store(List<TableSources.Link> links) {
+    links.forEach(link -> WinnowException.await(node.ledger().propose(link.storing())));
+  }
+
+  /** The rows are stored whatever becomes of this. A link that stays behind only refuses a swap. */
+  private void raiseLinks() {
+    try {
+      store(copied.added().raising(node.ledger().state().catalog()));
+    } catch (WinnowException failure) {
+      session.notify(
+          Notice.warning(
+              "01000",
+              "the rows are stored, but do not count towards a swap: " + failure.getMessage()));
     }
   }
 

@@ -38,6 +38,10 @@ public record SystemRows(
     return DEFINITIONS.contains(scan.name());
   }
 
+  public static boolean listsTables(Plan operator) {
+    return operator instanceof Plan.SystemScan scan && scan.name().equals("tables");
+  }
+
   /** A bound plan with the same rows, whose system scans leave out what cannot matter. */
   public Plan narrowed(Plan plan, Execution execution) {
     return new ScanNarrowing(this, execution).narrow(plan);

@@ -1,0 +1,141 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.lab.cluster.Pause;
+import winnow.node.EmbeddedNode;
+
+/** A job that follows a table sees each winner once, or gets an error. */
+@Timeout(120)
+class FollowingJobsTest {
+  private static final String COPY = "CREATE TABLE next (PRIMARY KEY (id)) AS TABLE t; ";
+  private static final String SWAP = "DROP TABLE t; ALTER TABLE next RENAME TO t";
+
+  @TempDir Path folder;
+  private EmbeddedNode node;
+  private Connection admin;
+  private Connection job;
+  private long position;
+
+  @BeforeEach
+  void start() throws IOException, SQLException {
+    node = EmbeddedNode.start(folder);
+    admin = node.connect(0);
+    job = node.connect(0);
+    execute(job, "SET winnow.fresh = on");
+    execute(admin, "CREATE TABLE t (id int PRIMARY KEY)");
+    execute(admin, "INSERT INTO t VALUES (1), (2)");
+    position = number(job, "SELECT watermark()");
+  }
+
+  @AfterEach
+  void stop() throws SQLException {
+    job.close();
+    admin.close();
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COPY + SWAP,
+        COPY + "COMMIT; " + SWAP,
+        COPY + "ALTER TABLE t RENAME TO old; ALTER TABLE next RENAME TO t",
+        "DROP TABLE t; COMMIT; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)"
+      })
+  void aPositionOfAnEarlierTableIsRefused(String replacement) throws SQLException {
+    execute(admin, replacement);
+
+    refused("22023", job, "SELECT id FROM t WHERE _seq >= " + position);
+    refused("22023", job, "SELECT id FROM raw.t WHERE _seq >= " + position);
+    assertThat(rows(job, "SELECT id FROM t WHERE _seq >= 0")).hasSize(2);
+    assertThat(rows(job, "SELECT id FROM t WHERE _seq >= watermark()")).isEmpty();
+    execute(job, "SET winnow.check_positions = off");
+    assertThat(rows(job, "SELECT id FROM t WHERE _seq >= " + position)).hasSize(2);
+  }
+
+  @Test
+  void aNameThatNeverMeantAnotherTableVoidsNoPosition() throws SQLException {
+    execute(admin, COPY + "ALTER TABLE t RENAME TO u; COMMIT; INSERT INTO u VALUES (3)");
+    assertThat(rows(job, "SELECT id FROM u WHERE _seq >= " + position)).containsExactly("3");
+    assertThat(rows(job, "SELECT id FROM next WHERE _seq > " + position)).hasSize(1);
+    execute(admin, "ALTER TABLE u RENAME TO t");
+    assertThat(rows(job, "SELECT id FROM t WHERE _seq >= " + position)).containsExactly("3");
+  }
+
+  @Test
+  void aBlockThatHasListedATableDoesNotReadItsReplacement() throws SQLException {
+    execute(job, "BEGIN");
+    assertThat(number(job, "SELECT named_since FROM sys.tables")).isZero();
+    execute(admin, COPY + SWAP);
+
+    assertThat(number(job, "SELECT watermark()")).isEqualTo(position);
+    refused("40001", job, "SELECT id FROM t WHERE _seq >= " + position);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t WHERE arrival_time(_seq) > #",
+        "t WHERE NOT # >= arrival_time(_seq) AND id > 0",
+        "t WHERE now() - arrival_time(_seq) < now() - #",
+        "t WHERE extract(epoch FROM arrival_time(_seq)) > extract(epoch FROM #)",
+        "t WHERE arrival_time(_seq) BETWEEN # + interval '1 millisecond' AND 'infinity'",
+        "(SELECT id, arrival_time(_seq) AS at FROM t LIMIT 9) v WHERE at::timestamp > #",
+        "t WHERE arrival_time(_seq) > (SELECT max(at) FROM seen WHERE at = #)",
+        "t, seen WHERE arrival_time(t._seq) > at AND at = #"
+      })
+  void aJobThatGoesByArrivalIsRefusedOnceItWouldMissRows(String rows) throws SQLException {
+    String behind = lastArrival();
+    execute(admin, "INSERT INTO t VALUES (3)");
+    long floor = number(admin, "SELECT watermark()");
+    String current = lastArrival();
+    execute(admin, "INSERT INTO t VALUES (4); CREATE TABLE seen (at timestamptz PRIMARY KEY)");
+    execute(admin, "INSERT INTO seen VALUES (%s), (%s)".formatted(behind, current));
+    String query = "SELECT id FROM " + rows;
+    assertThat(rows(job, query.replace("#", behind))).containsExactlyInAnyOrder("3", "4");
+
+    execute(admin, "ALTER TABLE t EXPIRE BEFORE " + floor);
+
+    refused("72000", job, query.replace("#", behind));
+    assertThat(rows(job, query.replace("#", current))).containsExactly("4");
+    assertThat(
+            rows(
+                job,
+                "SELECT id FROM t WHERE arrival_time(_seq) BETWEEN '2000-01-01' AND 'infinity'"))
+        .containsExactly("4");
+  }
+
+  /** Later rows get a later time. */
+  private String lastArrival() throws SQLException {
+    String time = rows(job, "SELECT max(arrival_time(_seq)) FROM t").getFirst();
+    Pause.millis(600);
+    return "timestamptz '" + time + "'";
+  }
+
+  @Test
+  void aBlockFindsAPeriodClosedOnlyIfItSeesAllItsRows() throws SQLException {
+    execute(admin, "ALTER TABLE t CLOSE id BEFORE 3");
+    execute(job, "BEGIN; SELECT watermark()");
+    execute(admin, "INSERT INTO t VALUES (3); COMMIT; ALTER TABLE t CLOSE id BEFORE 4");
+
+    assertThat(rows(job, "SELECT closed_before FROM sys.tables")).containsExactly("3");
+    execute(job, "COMMIT");
+    assertThat(rows(job, "SELECT closed_before FROM sys.tables")).containsExactly("4");
+  }
+}

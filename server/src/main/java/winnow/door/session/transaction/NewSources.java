@@ -1,0 +1,72 @@
+package winnow.door.session.transaction;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.pcollections.TreePMap;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.TableSources;
+import winnow.cluster.ledger.TableSources.Link;
+import winnow.query.engine.QueryEngine;
+
+/**
+ * What a transaction adds to the {@link TableSources}.
+ *
+ * @param links by their names
+ */
+record NewSources(TreePMap<String, Link> links) {
+  static final NewSources NONE = new NewSources(TreePMap.empty());
+
+  /**
+   * After a query's rows have gone into a table. The first such query of a source sets the copy's
+   * watermark. A later one raises it only if it can have had all rows that came between: the second
+   * half of a copy by venue does not make up for what has reached the first.
+   */
+  NewSources afterCopy(long copy, QueryEngine.Prepared query, long watermark, Catalog catalog) {
+    Map<String, Link> made = new HashMap<>();
+    for (long read : query.tables()) {
+      List<Link> reached = new ArrayList<>(List.of(new Link(copy, read, watermark)));
+      for (Link earlier : over(TableSources.of(catalog, read))) {
+        if (earlier.copy() == read && read != copy) {
+          reached.add(new Link(copy, earlier.source(), Math.min(watermark, earlier.watermark())));
+        }
+      }
+      for (Link link : reached) {
+        boolean isFirst = !links.containsKey(link.name()) && !link.isKnownTo(catalog);
+        if (link.source() != copy && (isFirst || query.unfilteredTables().contains(read))) {
+          made.merge(link.name(), link, NewSources::later);
+        }
+      }
+    }
+    return new NewSources(links.plusAll(made));
+  }
+
+  /** Stored links, as the transaction leaves them, and with all of its own. */
+  List<Link> over(List<Link> stored) {
+    Map<String, Link> all = new TreeMap<>(links);
+    stored.forEach(link -> all.merge(link.name(), link, NewSources::later));
+    return List.copyOf(all.values());
+  }
+
+  /** To store before the rows or with them, so that no failure leaves a copy without its link. */
+  List<Link> unknownTo(Catalog catalog) {
+    return links.values().stream().filter(link -> !link.isKnownTo(catalog)).toList();
+  }
+
+  /** To store after the rows, so that no failure leaves a link that claims too much. */
+  List<Link> raising(Catalog catalog) {
+    return links.values().stream()
+        .filter(
+            link ->
+                TableSources.of(catalog, link.copy()).stream()
+                    .anyMatch(
+                        old -> old.source() == link.source() && old.watermark() < link.watermark()))
+        .toList();
+  }
+
+  private static Link later(Link one, Link other) {
+    return one.watermark() >= other.watermark() ? one : other;
+  }
+}

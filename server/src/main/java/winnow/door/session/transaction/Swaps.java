@@ -1,0 +1,86 @@
+package winnow.door.session.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.TableCopy;
+import winnow.cluster.ledger.TableSources.Link;
+
+/**
+ * Finds the tables that a transaction's changes make give way to a copy, whichever transaction
+ * filled that.
+ *
+ * @param after the catalog with the changes
+ */
+record Swaps(LedgerState before, Catalog after, List<Link> links) {
+  /** Keeps the entry small. Others are left to the next change. */
+  private static final int MOST_ENDED = 100;
+
+  /** What the commit's entry must check. It throws if a copy lacks something already. */
+  List<TableCopy> toCheck(List<TableCopy> checkedAnyway) {
+    List<TableCopy> copies = new ArrayList<>();
+    for (Link link : links) {
+      Table source = before.catalog().table(link.source());
+      if (source != null && givesWay(source, after.table(link.copy()))) {
+        TableCopy copy = new TableCopy(source.id(), source.name(), link.watermark());
+        if (checkedAnyway.contains(copy)) {
+          continue;
+        }
+        String lack = copy.lack(before);
+        if (lack != null) {
+          throw new WinnowException(
+              SqlState.WRONG_STATE,
+              "table \"%s\" cannot give way to its copy \"%s\", which lacks %s"
+                  .formatted(source.name(), nameOfCopy(link), lack),
+              "Stop the feeds, and add the rows with _seq >= %d to the copy. To go on without what it lacks, SET winnow.check_copies = off."
+                  .formatted(link.watermark()));
+        }
+        copies.add(copy);
+      }
+    }
+    return copies;
+  }
+
+  /** The links that no later change needs. */
+  List<Link> ended() {
+    return links.stream()
+        .filter(
+            link -> {
+              Table source = before.catalog().table(link.source());
+              return source == null
+                  || before.catalog().table(link.copy()) == null
+                  || givesWay(source, after.table(link.copy()));
+            })
+        .limit(MOST_ENDED)
+        .toList();
+  }
+
+  /**
+   * A copy takes a table's place by getting one of its names. A drop comes before that and cannot
+   * be undone, so it counts too if the copy has the table's key columns.
+   */
+  private boolean givesWay(Table source, @Nullable Table copy) {
+    if (copy == null) {
+      return false;
+    }
+    boolean takesName =
+        !copy.name().equals(Relations.name(before.catalog(), copy.id()))
+            && (copy.name().equals(source.name())
+                || before.catalog().objects().past().names().hasMeant(copy.name(), source.id()));
+    return takesName
+        || (after.table(source.id()) == null
+            && source.key().stream()
+                .allMatch(at -> copy.indexOf(source.fields().get(at).name()) >= 0));
+  }
+
+  private @Nullable String nameOfCopy(Link link) {
+    String name = Relations.name(before.catalog(), link.copy());
+    return name != null ? name : Relations.name(after, link.copy());
+  }
+}

@@ -1,0 +1,81 @@
+package winnow.query.engine;
+
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.catalog.PastNames;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.query.plan.Plan;
+import winnow.query.read.ExpiredRows;
+
+/**
+ * The positions from which a job that follows a table cannot go on, because it would miss rows or
+ * see some again: those below the floor, of an earlier table of this name, or in a restore's gap.
+ */
+record VoidPositions(Query query, Plan.Scan scan) {
+  boolean mayExist() {
+    return floor() > 0 || (showsWinners() && (replacedAt() > 0 || Restoration.hasGaps(catalog())));
+  }
+
+  /** 0 for a scan that can have no bound below a floor. */
+  long floor() {
+    RowFloor floor = query.floorOf(scan);
+    return scan.mode() != Plan.Mode.KEYS && readsNumbers() && floor.isWholeAt(query.watermark())
+        ? floor.at(query.watermark())
+        : 0;
+  }
+
+  /** Null if a read may start here. From 0, or from the floor, it asks for all that is left. */
+  @Nullable WinnowException refusal(long firstSeq) {
+    if (firstSeq > 0 && firstSeq < floor()) {
+      return ExpiredRows.missedByFollower(scan.table(), firstSeq, floor());
+    } else if (firstSeq <= floor() || !showsWinners()) {
+      return null;
+    } else if (firstSeq < replacedAt()) {
+      return refusal(
+          firstSeq,
+          "but \"%s\" stood for another table until %d"
+              .formatted(scan.table().name(), replacedAt()),
+          "must start again from 0");
+    }
+    Restoration.Gap gap = Restoration.gapAround(catalog(), firstSeq);
+    return gap == null
+        ? null
+        : refusal(
+            firstSeq,
+            "in a gap that the restore of a backup left",
+            "must undo what it made of the rows from %d on, and go on from there"
+                .formatted(gap.saved()));
+  }
+
+  private static WinnowException refusal(long firstSeq, String fault, String remedy) {
+    return new WinnowException(
+        SqlState.INVALID_PARAMETER,
+        "this read starts at _seq %d, %s".formatted(firstSeq, fault),
+        "A job that follows the table %s. Any other reader can SET %s = off."
+            .formatted(remedy, QueryEngine.CHECK_POSITIONS));
+  }
+
+  /** At a watermark before the table had its name, the read has found it by another. */
+  private long replacedAt() {
+    long replacedAt = PastNames.replacedAt(catalog(), scan.table());
+    return PastNames.namedSince(catalog(), scan.table().name()) <= query.watermark()
+        ? replacedAt
+        : 0;
+  }
+
+  /** Only winners come again in a copy, or when feeds resend what a backup lacks. */
+  private boolean showsWinners() {
+    return scan.mode() != Plan.Mode.EXCLUDED && scan.mode() != Plan.Mode.KEYS && readsNumbers();
+  }
+
+  private boolean readsNumbers() {
+    return scan.columns().contains(Plan.Scan.SEQ);
+  }
+
+  private Catalog catalog() {
+    return query.state().catalog();
+  }
+}
