@@ -27,6 +27,7 @@ public final class SimDisk {
     int syncedSize;
     int dirtyFrom = CLEAN;
     long unreadable = -1;
+    int decayed = -1;
 
     void resize(int newSize) {
       if (newSize > bytes.length) {
@@ -37,11 +38,20 @@ public final class SimDisk {
       size = newSize;
     }
 
+    Content copy() {
+      Content twin = new Content();
+      twin.resize(size);
+      System.arraycopy(bytes, 0, twin.bytes, 0, size);
+      twin.sync();
+      return twin;
+    }
+
     void sync() {
       if (dirtyFrom != CLEAN) {
         synced = synced.length < size ? Arrays.copyOf(synced, bytes.length) : synced;
         System.arraycopy(bytes, dirtyFrom, synced, dirtyFrom, size - dirtyFrom);
         syncedSize = size;
+        decayed = decayed < dirtyFrom ? decayed : -1;
         dirtyFrom = CLEAN;
       }
     }
@@ -112,6 +122,11 @@ public final class SimDisk {
     find(name).unreadable = position;
   }
 
+  /** Changes one byte of a file beneath the page cache, so that only uncached reads see it. */
+  public void decay(String name, int position) {
+    find(name).decayed = position;
+  }
+
   /** Loses a file, durably. */
   public void lose(String name) {
     files.remove(name);
@@ -121,14 +136,7 @@ public final class SimDisk {
   /** A backup of the files as they are now. */
   public SimDisk copy() {
     SimDisk copy = new SimDisk(random.split());
-    files.forEach(
-        (name, content) -> {
-          Content twin = new Content();
-          twin.resize(content.size);
-          System.arraycopy(content.bytes, 0, twin.bytes, 0, content.size);
-          twin.sync();
-          copy.files.put(name, twin);
-        });
+    files.forEach((name, content) -> copy.files.put(name, content.copy()));
     copy.syncedNames.putAll(copy.files);
     return copy;
   }
@@ -220,6 +228,17 @@ public final class SimDisk {
     @Override
     public DiskFile open(String name) {
       return new Handle(this, find(name));
+    }
+
+    @Override
+    public DiskFile openUncached(String name) {
+      Content cached = find(name);
+      if (cached.decayed < 0) {
+        return open(name);
+      }
+      Content stored = cached.copy();
+      stored.bytes[cached.decayed] ^= 1;
+      return new Handle(this, stored);
     }
 
     @Override

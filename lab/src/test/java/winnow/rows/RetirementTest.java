@@ -213,6 +213,40 @@ class RetirementTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void aCopyThatIsSoundOnlyInThePageCacheIsNoCopyUntilItIsMended(Form form) {
+    String rows = fill(form);
+    String path = form == Form.ARCHIVED ? firstVolume(older) : rows;
+    leaver.kill();
+    List.of(older, other).forEach(node -> node.disk().decay(path, 40));
+
+    assertRefused(retire());
+
+    rig.world.runFor(60_000);
+    assertRetires(retire());
+    assertStoredAsCached(older);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theScrubberMendsDamageBeneathThePageCache(Form form) {
+    String path = fill(form);
+    older.disk().decay(path, 40);
+
+    rig.world.runFor(20_000);
+
+    assertStoredAsCached(older);
+  }
+
+  private static void assertStoredAsCached(SimNode node) {
+    for (String path : node.disk().names()) {
+      try (DiskFile stored = node.host().disk().openUncached(path)) {
+        assertThat(stored.readAll()).isEqualTo(node.host().disk().readAll(path));
+      }
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"SEGMENT,true", "SEGMENT,false", "ARCHIVED,true", "ARCHIVED,false"})
   void oneSoundCopyIsEnoughWhicheverIsReadFirst(Form form, boolean first) {
     String path = fill(form);

@@ -17,6 +17,14 @@ public interface Disk {
 
   DiskFile open(String name);
 
+  /**
+   * Opens a file to check what the disk itself has, whatever the page cache shows. It can only be
+   * read, best in order, and only by this thread.
+   */
+  default DiskFile openUncached(String name) {
+    return open(name);
+  }
+
   /** False only if there is no such file or folder. It throws if it cannot tell. */
   boolean exists(String name);
 
@@ -55,9 +63,7 @@ public interface Disk {
 
   default byte[] readAll(String name) {
     try (DiskFile file = open(name)) {
-      byte[] bytes = new byte[Math.toIntExact(file.size())];
-      file.read(0, bytes, 0, bytes.length);
-      return bytes;
+      return file.readAll();
     }
   }
 

@@ -57,6 +57,12 @@ public interface DiskFile extends AutoCloseable {
     read(position, ByteBuffer.wrap(into, from, length));
   }
 
+  default byte[] readAll() {
+    byte[] bytes = new byte[Math.toIntExact(size())];
+    read(0, bytes, 0, bytes.length);
+    return bytes;
+  }
+
   default void write(long position, byte[] bytes, int from, int length) {
     write(position, ByteBuffer.wrap(bytes, from, length));
   }

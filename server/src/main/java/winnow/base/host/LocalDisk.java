@@ -54,6 +54,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public DiskFile openUncached(String name) {
+    return files.watched(() -> new UncachedFile(files, root.resolve(name)));
+  }
+
+  @Override
   public boolean exists(String name) {
     return files.watched(() -> Presence.exists(root.resolve(name)));
   }

@@ -340,6 +340,13 @@ final class LocalFile implements DiskFile {
   }
 
   private int advance(ByteBuffer buffer, Future<Integer> transfer) {
+    int moved = moved(path, transfer);
+    buffer.position(buffer.position() + moved);
+    return moved;
+  }
+
+  /** How many bytes a finished read or write has moved. */
+  static int moved(Path path, Future<Integer> transfer) {
     if (transfer.state() != Future.State.SUCCESS) {
       Throwable cause = transfer.exceptionNow();
       throw Shortage.orFailure(new IOException(path + ": " + cause.getMessage(), cause));
@@ -348,7 +355,6 @@ final class LocalFile implements DiskFile {
     if (moved < 0) {
       throw new UncheckedIOException(new EOFException(path + " ends early"));
     }
-    buffer.position(buffer.position() + moved);
     return moved;
   }
 }

@@ -294,7 +294,7 @@ public final class StampKeeper {
     stocked |= !first && lost.containsAll(lacked);
     long number = first ? checked++ : nextToCheck(pages);
     CompletableFuture<Boolean> sound = CompletableFuture.completedFuture(true);
-    if (read(cluster, number) != null) {
+    if (read(cluster, number) != null && isOnDisk(cluster, number)) {
       lacked.remove(number);
     } else {
       lacked.add(number);
@@ -358,13 +358,24 @@ public final class StampKeeper {
     }
   }
 
+  private boolean isOnDisk(long cluster, long number) {
+    try (DiskFile stored = host.disk().openUncached(FILE)) {
+      return readFrom(stored, cluster, number) != null;
+    } catch (UncheckedIOException | WinnowException unreadable) {
+      return false;
+    }
+  }
+
   private @Nullable StampPage readOrFail(long cluster, long number) {
-    if ((file == null && !host.disk().exists(FILE))
-        || open().size() < (number + 1) * StampPage.BYTES) {
+    return file == null && !host.disk().exists(FILE) ? null : readFrom(open(), cluster, number);
+  }
+
+  private @Nullable StampPage readFrom(DiskFile pages, long cluster, long number) {
+    if (pages.size() < (number + 1) * StampPage.BYTES) {
       return null;
     }
     byte[] bytes = new byte[StampPage.BYTES];
-    open().read(number * StampPage.BYTES, bytes, 0, bytes.length);
+    pages.read(number * StampPage.BYTES, bytes, 0, bytes.length);
     StampPage page = StampPage.read(bytes, cluster, number);
     return page != null && ledger.includes(page.source()) ? page : null;
   }

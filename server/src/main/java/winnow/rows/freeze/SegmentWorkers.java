@@ -124,7 +124,7 @@ final class SegmentWorkers {
 
   private void findDamage(FileId file, Extent extent, WinnowException failure) {
     if (failure.state().equals(SqlState.DATA_CORRUPTED)) {
-      store.shelf().scrub(file, extent.rows());
+      store.shelf().checkCached(file, extent.rows());
     }
   }
 

@@ -6,11 +6,13 @@ import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
@@ -54,7 +56,9 @@ public final class VolumeShelf {
   /** On a loop of its own, since reads wait for it. */
   void serve(Host host) {
     Loop loop = host.loop("volumes");
-    host.network().serve(Volumes.Ask.class, loop, (_, ask) -> completedFuture(read(ask.volume())));
+    host.network()
+        .serve(
+            Volumes.Ask.class, loop, (_, ask) -> completedFuture(read(ask.volume(), disk::open)));
     host.network()
         .serve(
             Keep.class,
@@ -69,7 +73,7 @@ public final class VolumeShelf {
   public synchronized void write(long table, int number, SegmentList list) {
     long checksum = list.checksum();
     disk.replace(path(table, number, checksum), FORMAT.seal(list));
-    read(path(table, number, checksum), checksum);
+    read(path(table, number, checksum), checksum, disk::openUncached);
     damaged.removeIf(volume -> volume.checksum() == checksum);
   }
 
@@ -78,10 +82,11 @@ public final class VolumeShelf {
     return !damaged.contains(volume) && disk.surelyExists(path(volume));
   }
 
-  /** Reads it through. */
+  /** Reads it through, from the disk itself. */
   boolean scrub(Volume volume) {
     try {
-      read(volume);
+      read(volume, disk::openUncached);
+      damaged.remove(volume);
       return true;
     } catch (WinnowException _) {
       return false;
@@ -129,11 +134,9 @@ public final class VolumeShelf {
     }
   }
 
-  private SegmentList read(Volume volume) {
+  private SegmentList read(Volume volume, Function<String, DiskFile> open) {
     try {
-      SegmentList list = read(path(volume), volume.checksum());
-      damaged.remove(volume);
-      return list;
+      return read(path(volume), volume.checksum(), open);
     } catch (WinnowException | UncheckedIOException failure) {
       if (!Shortage.caused(failure) && disk.surelyExists(path(volume))) {
         damaged.add(volume);
@@ -142,8 +145,11 @@ public final class VolumeShelf {
     }
   }
 
-  private SegmentList read(String path, long checksum) {
-    SegmentList list = FORMAT.open(disk.readAll(path));
+  private static SegmentList read(String path, long checksum, Function<String, DiskFile> open) {
+    SegmentList list;
+    try (DiskFile file = open.apply(path)) {
+      list = FORMAT.open(file.readAll());
+    }
     if (list.checksum() != checksum) {
       throw new WinnowException(SqlState.DATA_CORRUPTED, path + " holds another list");
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -277,18 +278,26 @@ public final class Shelf {
   }
 
   /**
-   * Reads the file on the disk again, and checks all of a segment or the first rows of a log.
+   * Reads the file from the disk itself, and checks all of a segment or the first rows of a log.
    *
    * @return its size, or 0 if it is damaged or cannot be read just now
    */
   public long scrub(FileId id, int rows) {
-    try (DiskFile file = disk.open(id.path())) {
+    return check(id, rows, disk::openUncached);
+  }
+
+  /** Marks the file if it is damaged as reads see it, which is through the page cache. */
+  public void checkCached(FileId id, int rows) {
+    check(id, rows, disk::open);
+  }
+
+  private long check(FileId id, int rows, Function<String, DiskFile> open) {
+    try (DiskFile file = open.apply(id.path())) {
       long size = file.size();
       if (id.segment()) {
-        file.readOnce(0, size, () -> SharedFile.verifySegment(file, id));
+        SharedFile.verifySegment(file, id);
       } else {
-        file.readOnce(
-            0, size, () -> Chore.run(() -> ExtentLog.recover(id.extent(), file).verify(rows)));
+        Chore.run(() -> ExtentLog.recover(id.extent(), file).verify(rows));
       }
       return size;
     } catch (WinnowException | UncheckedIOException failure) {

@@ -134,7 +134,7 @@ class ShelfTest {
     return Reflection.newProxy(
         Disk.class,
         (_, method, arguments) -> {
-          if (method.getName().equals("open") && !refusal.isEmpty()) {
+          if (method.getName().startsWith("open") && !refusal.isEmpty()) {
             throw Shortage.orFailure(new IOException(refusal));
           }
           return method.invoke(real, arguments);
