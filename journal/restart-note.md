@@ -66,7 +66,7 @@ Among five voters, as many random histories found no loss even without witnesses
 |---|---|
 | 1 is saved, and loses its vote. It starts, and drops its log before its survey ends. Added again, it votes under the incarnation that it had borrowed, so the resumed note looks unused. On real voters one term had two leaders. | A survey without the note never keeps a borrowed incarnation. `UsedNoteTest` |
 | A witness is told of the use, is restored, and then answers the question that follows. | An answer counts only if it shows the asker's incarnation. `UsedNoteTest` |
-| One snapshot starts on two machines. Both pass the first survey, and take the same next incarnation. Replayed in the model. | None. A random step would tell them apart, but the higher could still lack what the lower had acknowledged. A witness would have to record durably which process used the note. |
+| One snapshot starts on two machines. Both pass the first survey, and take the same next incarnation. Replayed in the model. | [The successor is random, and announced first](bugs/two-clones-both-vote.md). |
 
 ## What it costs
 
@@ -82,7 +82,7 @@ Each voter rewrites the note once for an append or a commit. With nine incarnati
 
 | Choice | Why |
 |---|---|
-| The successor raises its incarnation by the least step | A virtual machine's snapshot often includes its memory. If it was taken while the node was stopped, folder and note would match for ever after. Whoever has heard of the next start voids the note. |
+| The successor raises its incarnation by a small step | A virtual machine's snapshot often includes its memory. If it was taken while the node was stopped, folder and note would match for ever after. Whoever has heard of the next start voids the note. |
 | A leader notes what it has committed, not what it has sent | Entries that it has sent may not be on its own disk yet, so a kill would often leave a folder that does not match. |
 | A plain write, not a mapping | A mapping of a full `/dev/shm` kills the process, and a kill between two stores would tear the note. |
 | A restarted voter does not vouch | Both notes may be outdated. Two of three that restart together therefore still wait. |

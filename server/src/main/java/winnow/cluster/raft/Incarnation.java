@@ -1,6 +1,7 @@
 package winnow.cluster.raft;
 
 import java.util.Comparator;
+import java.util.random.RandomGenerator;
 
 /**
  * One process's claim to a member's vote. The later of two outranks the other. See {@link
@@ -20,12 +21,15 @@ public record Incarnation(long rank, long draw) implements Comparable<Incarnatio
     return ORDER.compare(this, other);
   }
 
-  /** Of the next process, if that takes over this one's {@link RestartNote}. */
-  Incarnation next() {
-    return new Incarnation(rank, draw + 1);
+  /**
+   * Of a process that takes over this one's {@link RestartNote}. The step is random, since several
+   * may try.
+   */
+  Incarnation next(RandomGenerator random) {
+    return new Incarnation(rank, draw + random.nextInt(1, Integer.MAX_VALUE));
   }
 
-  /** Whether this is the other, or has come from it by {@link #next}. */
+  /** Whether this is the other, or has just come from it by {@link #next}. */
   boolean continues(Incarnation other) {
     return rank == other.rank && (draw - other.draw) >>> Integer.SIZE == 0;
   }

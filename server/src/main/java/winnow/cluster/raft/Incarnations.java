@@ -1,8 +1,12 @@
 package winnow.cluster.raft;
 
+import com.google.common.collect.Comparators;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 
 /**
@@ -21,13 +25,21 @@ public final class Incarnations {
   private volatile Map<Integer, Incarnation> latest = Map.of();
   private volatile Incarnation own = Incarnation.NONE;
 
-  /** Whether {@code own} is still that of an ended process, under which nothing may be promised. */
-  private boolean borrowed;
+  /** What this process has announced, for as long as it is taking a {@link RestartNote} over. */
+  private @Nullable Incarnation successor;
 
   private Consumer<Map<Integer, Incarnation>> listener = _ -> {};
 
   public Incarnations(int self) {
     this.self = self;
+  }
+
+  /**
+   * Where the highest successor that a process of the member has announced lies among the
+   * incarnations. No member has such an id, so every release stores it and passes it on.
+   */
+  static int successorKey(int member) {
+    return -member;
   }
 
   Incarnation own() {
@@ -42,8 +54,20 @@ public final class Incarnations {
     return latest;
   }
 
+  /** Whether its own is still that of an ended process, under which nothing may be promised. */
   synchronized boolean isBorrowed() {
-    return borrowed;
+    return successor != null && !successor.equals(own);
+  }
+
+  /** Whether another process has announced a higher successor while this one takes a note over. */
+  synchronized boolean hasRival() {
+    return successor != null && of(successorKey(self)).outranks(successor);
+  }
+
+  /** Whether another node knows as much of this member as this process does. */
+  boolean isKnownIn(Map<Integer, Incarnation> theirs) {
+    return IntStream.of(self, successorKey(self))
+        .noneMatch(key -> of(key).outranks(theirs.getOrDefault(key, Incarnation.NONE)));
   }
 
   /** Whether another process may have used this member's vote since this one claimed it. */
@@ -56,8 +80,8 @@ public final class Incarnations {
    * that is too low is found out by the survey.
    */
   synchronized void claim(Host host) {
-    if (own.equals(Incarnation.NONE) || borrowed || isOutranked()) {
-      borrowed = false;
+    if (own.equals(Incarnation.NONE) || successor != null || isOutranked()) {
+      successor = null;
       own =
           new Incarnation(
               Math.max(host.wallMillis(), of(self).rank() + 1), host.random().nextLong());
@@ -65,22 +89,36 @@ public final class Incarnations {
     }
   }
 
-  /** Surveys under the incarnation of a process that has ended, unless a later one is known. */
-  synchronized boolean inherit(Incarnation ended) {
-    boolean isLast = !of(self).outranks(ended);
-    own = isLast ? ended : own;
-    borrowed |= isLast;
-    return isLast;
+  /**
+   * Surveys under the incarnation of a process that has ended, unless a later one is known. That
+   * survey announces the successor.
+   */
+  synchronized boolean inherit(Incarnation ended, Host host) {
+    if (of(self).outranks(ended)) {
+      return false;
+    }
+    own = ended;
+    successor = Comparators.max(ended, of(successorKey(self))).next(host.random());
+    learn(successorKey(self), successor);
+    return true;
   }
 
   /**
-   * Once that survey is over. This outranks no other claim. It lets the others find the note out,
-   * should a snapshot of the machine's memory bring it back.
+   * Once that survey is over. It lets the others find the note out, should a snapshot of the
+   * machine's memory bring it back.
+   *
+   * @param first told of the successor before anybody else can see it
    */
-  synchronized void succeed() {
-    borrowed = false;
-    own = own.next();
+  synchronized void succeed(Consumer<Incarnation> first) {
+    Incarnation announced = Objects.requireNonNull(successor);
+    first.accept(announced);
+    own = announced;
     learn(self, own);
+  }
+
+  /** The witnesses know, so no rival can take the note over any more. */
+  synchronized void settle() {
+    successor = null;
   }
 
   /** Tells all that is known, now and before anybody else sees a change. */

@@ -6,22 +6,39 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.Set;
 
 /**
  * The file of a {@link RestartNote}, which one process at a time holds. Its name has the number of
  * the machine's boot, so that a copy is of no use after a reboot. A link beside it leads to the
- * node's folder, and both are deleted once that is gone.
+ * node's folder, and both are deleted once that is gone and the note has long been idle.
+ *
+ * <p>It holds its own inode number, the content's length, the content, the content's hash, and a
+ * recent time of modification. A copy has another inode, or else a later time. Release 0.6.0
+ * neither writes nor reads the last two.
  */
 final class NoteFile implements Closeable {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final String LINK = ".folder";
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int TRAILER_BYTES = Integer.BYTES + Long.BYTES;
+  private static final Duration RECENT = Duration.ofMillis(500);
+
+  /** A folder that seems gone may lie in another container, whose node is only restarting. */
+  private static final Duration ABANDONED = Duration.ofDays(7);
+
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
 
@@ -29,10 +46,14 @@ final class NoteFile implements Closeable {
   private final RandomAccessFile file;
 
   private final long inode;
+  private final Path path;
   private final boolean backdated;
+  private long modifiedMillis;
+  private long lookedAtNanos = System.nanoTime() - RECENT.toNanos();
 
   private NoteFile(RandomAccessFile file, Path path) throws IOException {
     this.file = file;
+    this.path = path;
     inode = (Long) Files.getAttribute(path, "unix:ino");
     backdated = !Files.getLastModifiedTime(path).equals(Files.getAttribute(path, "unix:ctime"));
   }
@@ -64,11 +85,27 @@ final class NoteFile implements Closeable {
   private static void sweep(Path notes) throws IOException {
     try (DirectoryStream<Path> links = Files.newDirectoryStream(notes, "*" + LINK)) {
       for (Path link : links) {
-        if (Files.notExists(link)) {
-          Files.deleteIfExists(notes.resolve(link.getFileName().toString().replace(LINK, "")));
+        Path note = notes.resolve(link.getFileName().toString().replace(LINK, ""));
+        if (Files.notExists(link) && isAbandoned(note)) {
+          Files.deleteIfExists(note);
           Files.deleteIfExists(link);
         }
       }
+    }
+  }
+
+  private static boolean isAbandoned(Path note) throws IOException {
+    try {
+      if (Files.getLastModifiedTime(note).toInstant().plus(ABANDONED).isAfter(Instant.now())) {
+        return false;
+      }
+      try (FileChannel channel = FileChannel.open(note, StandardOpenOption.WRITE)) {
+        return channel.tryLock() != null;
+      }
+    } catch (NoSuchFileException _) {
+      return true;
+    } catch (OverlappingFileLockException _) {
+      return false;
     }
   }
 
@@ -81,13 +118,33 @@ final class NoteFile implements Closeable {
     }
     byte[] content = new byte[(int) Math.clamp(file.readInt(), 0, room)];
     file.readFully(content);
-    return content;
+    boolean timed =
+        room - content.length >= TRAILER_BYTES && file.readInt() == Arrays.hashCode(content);
+    return timed && lastModifiedMillis() - file.readLong() > 2 * RECENT.toMillis()
+        ? new byte[0]
+        : content;
+  }
+
+  private long lastModifiedMillis() throws IOException {
+    return Files.getLastModifiedTime(path).toMillis();
   }
 
   void write(byte[] content) throws IOException {
-    ByteBuffer counted = ByteBuffer.allocate(HEADER_BYTES + content.length);
+    writeOnce(content);
+    // After the write, since the process may have stood still just before it.
+    while (System.nanoTime() - lookedAtNanos >= RECENT.toNanos()) {
+      lookedAtNanos = System.nanoTime();
+      writeOnce(content);
+      modifiedMillis = lastModifiedMillis();
+      writeOnce(content);
+    }
+  }
+
+  private void writeOnce(byte[] content) throws IOException {
+    ByteBuffer whole = ByteBuffer.allocate(HEADER_BYTES + content.length + TRAILER_BYTES);
+    whole.putLong(inode).putInt(content.length).put(content);
     file.seek(0);
-    file.write(counted.putLong(inode).putInt(content.length).put(content).array());
+    file.write(whole.putInt(Arrays.hashCode(content)).putLong(modifiedMillis).array());
   }
 
   /** It needs no room. */

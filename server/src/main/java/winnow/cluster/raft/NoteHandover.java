@@ -1,30 +1,32 @@
 package winnow.cluster.raft;
 
-import java.util.function.IntPredicate;
 import winnow.base.host.Host;
-import winnow.cluster.raft.membership.Roster;
 
 /**
- * Takes over the {@link RestartNote} of a voter's last process, and names the witnesses for its
- * next. Runs on the voter's loop.
+ * Takes over the {@link RestartNote} of a voter's last process. Runs on the voter's loop.
+ *
+ * <p>A cloned machine gives two processes the same note, and at most one may use it. So there are
+ * two surveys. The first announces a successor, and must find none that has taken over. The second
+ * takes over, and must find no higher one announced. Some witness hears both the lower one's second
+ * survey and the higher one's first, and stops whichever comes later.
  */
 final class NoteHandover {
   private final Host host;
-  private final Roster roster;
   private final Incarnations incarnations;
   private final RestartNote note;
 
-  NoteHandover(Host host, Roster roster, RestartNote note) {
+  NoteHandover(Host host, Incarnations incarnations, RestartNote note) {
     this.host = host;
-    this.roster = roster;
+    this.incarnations = incarnations;
     this.note = note;
-    incarnations = roster.incarnations();
   }
 
   /** Whether the files match the note. The survey then runs under its author's incarnation. */
   boolean begin(LogStatus files) {
     Incarnation author = note.authorIfMatching(files);
-    return author != null && incarnations.inherit(author);
+    return author != null
+        && !note.witnesses().equals(Witnesses.NONE)
+        && incarnations.inherit(author, host);
   }
 
   /**
@@ -33,19 +35,10 @@ final class NoteHandover {
    */
   boolean finish() {
     if (!incarnations.isBorrowed()) {
+      incarnations.settle();
       return false;
     }
-    note.passTo(incarnations.own().next());
-    incarnations.succeed();
-    return !note.witnesses().equals(Witnesses.NONE);
-  }
-
-  /** Only for a current voter. */
-  void nameWitnesses(RatisServer running) {
-    int self = roster.self();
-    int leader = running.leader().orElse(self);
-    IntPredicate runs =
-        id -> !host.network().suspects(id) && (id == leader || roster.cluster().isUp(id));
-    note.name(note.witnesses().renewed(running.voters(), self, id -> id == leader, runs));
+    incarnations.succeed(note::passTo);
+    return true;
   }
 }

@@ -383,16 +383,19 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     papers.saveWithSpare(host.disk());
   }
 
-  /** A restarted sole voter waits for just the members that its papers know. */
+  /** A restarted voter can call, and if it is alone waits for, just those that its papers know. */
   private void saveIfMembersChanged(Cluster cluster) {
     Cluster saved = papers.cluster();
-    List<Integer> alone = List.of(self());
-    if ((saved.voters().equals(alone) || cluster.voters().equals(alone))
-        && cluster.members().keySet().stream()
-            .anyMatch(
-                id -> saved.member(id) == null || saved.isRetired(id) != cluster.isRetired(id))) {
+    boolean votes = cluster.voters().contains(self());
+    if (!saved.voters().equals(cluster.voters())
+        || (votes && !cluster.members().values().stream().allMatch(one -> knows(saved, one)))) {
       savePapers();
     }
+  }
+
+  private static boolean knows(Cluster saved, Member member) {
+    Member known = saved.member(member.id());
+    return known != null && known.phase() == member.phase() && known.place().equals(member.place());
   }
 
   private void savePapers() {

@@ -239,8 +239,7 @@ final class Surveyor {
     }
     incarnations.learn(claim.known());
     committed = Math.max(committed, claim.committed());
-    int self = roster.self();
-    if (incarnations.of(self).outranks(claim.known().getOrDefault(self, Incarnation.NONE))) {
+    if (!incarnations.isKnownIn(claim.known())) {
       // It was restored after the introduction, and would not give an earlier process away.
       return;
     }
@@ -279,7 +278,7 @@ final class Surveyor {
     if (survey != polled) {
       return;
     }
-    if (incarnations.isOutranked()) {
+    if (incarnations.isOutranked() || incarnations.hasRival()) {
       cancel();
       onOutranked.run();
       return;

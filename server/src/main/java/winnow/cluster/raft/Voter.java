@@ -51,6 +51,7 @@ final class Voter {
 
   private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
   private static final long CHECK_MILLIS = 500;
+  private static final long WITNESS_MILLIS = 50;
   private static final long REST_MILLIS = 2000;
 
   /** How long a voter waits for a leader to bring it to its floor before it surveys again. */
@@ -65,6 +66,7 @@ final class Voter {
   private final RaftFolder folder;
   private final RestartNote note;
   private final NoteHandover handover;
+  private final WitnessWatch witnessWatch;
   private final Sink sink;
   private final Surveyor surveyor;
   private final PairWatch pairWatch;
@@ -106,7 +108,8 @@ final class Voter {
     this.sink = sink;
     loop = host.loop("ledger-voter");
     surveyor = new Surveyor(host, loop, roster, this::surveyed, this::outranked);
-    handover = new NoteHandover(host, roster, note);
+    handover = new NoteHandover(host, incarnations, note);
+    witnessWatch = new WitnessWatch(host, loop, roster, note);
     pairWatch = new PairWatch(host, loop, roster);
     acceptsDamage = acceptsDamage(host);
     Gauge.builder("winnow.ledger.current", () -> isCurrentOrNoVoter() ? 1 : 0)
@@ -208,6 +211,7 @@ final class Voter {
             wake();
           }
           loop.every(CHECK_MILLIS, this::check);
+          loop.every(WITNESS_MILLIS, this::nameWitnesses);
         });
   }
 
@@ -263,7 +267,11 @@ final class Voter {
     }
     incarnations.learn(from, call.from());
     try {
+      Voters before = running.voters();
       byte[] reply = running.answer(call.kind(), call.request());
+      if (!running.voters().equals(before)) {
+        nameWitnesses();
+      }
       if (call.kind() != RaftCall.Kind.VOTE && running.follows(from) && watch != null) {
         watch.heard(from);
         noteProgress(running);
@@ -350,7 +358,7 @@ final class Voter {
   private void nameWitnesses() {
     RatisServer running = server;
     if (running != null && trust == Trust.CURRENT) {
-      handover.nameWitnesses(running);
+      witnessWatch.name(running);
     }
   }
 
@@ -485,7 +493,9 @@ final class Voter {
     }
     restIfTroubled();
     watchPair();
-    nameWitnesses();
+    if (server != null && trust == Trust.CURRENT) {
+      witnessWatch.ask(server.voters());
+    }
     boolean votes = votes(roster.cluster().member(self));
     if (server == null && votes) {
       wake();

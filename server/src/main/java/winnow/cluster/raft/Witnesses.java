@@ -15,16 +15,17 @@ record Witnesses(List<Integer> members) {
   /**
    * Names those likeliest to answer after a restart. Any choice is safe.
    *
-   * @param runs whether another voter seems to
+   * @param runs whether another voter seems able to vouch
    */
-  Witnesses renewed(Voters voters, int self, IntPredicate leads, IntPredicate runs) {
+  Witnesses renewed(
+      Voters voters, int self, Comparator<Integer> likeliestFirst, IntPredicate runs) {
     if (voters.current().size() <= 2) {
       return NONE;
     }
     List<Integer> running =
         voters.current().stream()
             .filter(id -> id != self && runs.test(id))
-            .sorted(Comparator.comparing(id -> !leads.test(id)))
+            .sorted(likeliestFirst)
             .toList();
     return voters.hasMajority(id -> id == self || running.contains(id))
         ? new Witnesses(running)

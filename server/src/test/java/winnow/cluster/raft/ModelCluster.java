@@ -5,6 +5,7 @@ import static winnow.cluster.raft.ModelMachine.with;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,7 +34,8 @@ final class ModelCluster implements Cloneable {
     LEADER_TELLS_NO_INCARNATIONS,
     NO_WITNESSES,
     WITNESSES_NOT_TOLD,
-    SNAPSHOT_ON_TWO_MACHINES
+    SUCCESSORS_LOOK_ALIKE,
+    SUCCESSOR_NOT_ANNOUNCED
   }
 
   /**
@@ -111,8 +113,8 @@ final class ModelCluster implements Cloneable {
   /** The machines are given by position. */
   record Step(int doer, Deed deed, int other) {}
 
-  /** An incarnation is a multiple of this, plus the number of times that it was taken over. */
-  private static final int CLAIM = 100;
+  /** An incarnation is a multiple of this, plus a step for each time that it was taken over. */
+  private static final int CLAIM = 1000;
 
   private final Scenario scenario;
   private final int members;
@@ -225,8 +227,7 @@ final class ModelCluster implements Cloneable {
               && starts < scenario.starts()
               && (other.role == Role.DOWN || mayBeRestored(it));
       case STARTS_WITH_THE_SNAPSHOT_OF ->
-          scenario.flaw() == Flaw.SNAPSHOT_ON_TWO_MACHINES
-              && other.saved != null
+          other.saved != null
               && mayBeRestored(it)
               && may(it, Deed.STARTS_WITH_THE_FOLDER_OF, other);
       case PRESUMES_THE_LEAD_OF -> it.presumedLeader == 0 && mayName(it, other);
@@ -308,7 +309,10 @@ final class ModelCluster implements Cloneable {
     Witnesses named = it.note == null ? Witnesses.NONE : it.note.witnesses();
     return needsWitnesses()
         ? named.renewed(
-            votersOf(it), it.member, id -> id == it.presumedLeader, id -> id != it.suspect)
+            votersOf(it),
+            it.member,
+            Comparator.comparing(id -> id != it.presumedLeader),
+            id -> id != it.suspect)
         : named;
   }
 
@@ -418,12 +422,28 @@ final class ModelCluster implements Cloneable {
     it.role = Role.SURVEYING;
     it.noted =
         note != null
+            && !(needsWitnesses() && note.witnesses().equals(Witnesses.NONE))
             && it.knownOf(it.member) <= note.own()
             && it.term >= note.term()
             && it.end().reaches(note.end());
     it.note = it.noted ? note : null;
     it.own = it.noted ? note.own() : CLAIM * starts;
     it.learn(it.member, it.own);
+    if (it.noted) {
+      announceSuccessor(it);
+    }
+  }
+
+  private void announceSuccessor(ModelMachine it) {
+    if (!needsWitnesses() || scenario.flaw() == Flaw.SUCCESSORS_LOOK_ALIKE) {
+      it.successor = it.own + 1;
+      return;
+    }
+    // Like a random step, the last digit differs at each start, and goes both up and down.
+    it.successor = (Math.max(it.own, it.announced()) / 10 + 1) * 10 + starts * 4 % 9;
+    if (scenario.flaw() != Flaw.SUCCESSOR_NOT_ANNOUNCED) {
+      it.learn(Incarnations.successorKey(it.member), it.successor);
+    }
   }
 
   private void hear(ModelMachine it, ModelMachine other) {
@@ -439,7 +459,7 @@ final class ModelCluster implements Cloneable {
   private void run(ModelMachine it, Floor floor) {
     boolean succeeds = it.noted && !it.telling;
     it.answers = Map.of();
-    it.own += succeeds ? 1 : 0;
+    it.own = succeeds ? it.successor : it.own;
     it.learn(it.member, it.own);
     it.telling =
         succeeds
@@ -527,6 +547,10 @@ final class ModelCluster implements Cloneable {
       it.note = new Note(it.own, it.known, term, end, witnessesOf(it));
     } else if (it.noted) {
       it.note = new Note(it.own, it.known, it.note.term(), it.note.end(), it.note.witnesses());
+      if (it.announced() > it.successor) {
+        // A real one begins again, as if it had been restarted.
+        die(it);
+      }
     }
   }
 

@@ -49,6 +49,9 @@ final class ModelMachine implements Cloneable {
   /** Whether it is in the second survey, which tells the witnesses that the note is used. */
   boolean telling;
 
+  /** The incarnation that it has announced, and takes once the first survey has ended. */
+  int successor;
+
   // Whom it takes for the leader and for dead as it names witnesses, rightly or not.
   int presumedLeader;
   int suspect;
@@ -100,6 +103,11 @@ final class ModelMachine implements Cloneable {
     return known.getOrDefault(other, 0);
   }
 
+  /** The highest successor that it knows a process of its own member to have announced. */
+  int announced() {
+    return knownOf(Incarnations.successorKey(member));
+  }
+
   void learn(Map<Integer, Integer> heard) {
     heard.forEach(this::learn);
   }
@@ -129,6 +137,7 @@ final class ModelMachine implements Cloneable {
     own = 0;
     noted = false;
     telling = false;
+    successor = 0;
     presumedLeader = 0;
     suspect = 0;
     floor = LogEnd.EMPTY;
@@ -161,7 +170,7 @@ final class ModelMachine implements Cloneable {
       put(out, note.own(), note.term(), note.end().term(), note.end().index());
       note.witnesses().members().forEach(out::putInt);
     }
-    put(out.putBoolean(telling), presumedLeader, suspect);
+    put(out.putBoolean(telling), successor, presumedLeader, suspect);
     if (saved != null) {
       ModelMachine resumed = new ModelMachine(member, name);
       resumed.resume(saved);

@@ -46,8 +46,12 @@ final class ModelSearch {
 
   /** Tries every history, the shortest first. */
   static Optional<String> all(Scenario scenario) {
+    return all(scenario, "");
+  }
+
+  static Optional<String> all(Scenario scenario, String opening) {
     Set<Long> seen = new HashSet<>();
-    Deque<Visit> open = new ArrayDeque<>(List.of(new Visit(new ModelCluster(scenario), null)));
+    Deque<Visit> open = new ArrayDeque<>(List.of(open(scenario, opening)));
     while (!open.isEmpty()) {
       Visit now = open.remove();
       for (Step step : now.cluster().steps()) {
@@ -62,6 +66,14 @@ final class ModelSearch {
     }
     System.out.printf("%,d states of %s%n", seen.size(), scenario);
     return Optional.empty();
+  }
+
+  private static Visit open(Scenario scenario, String opening) {
+    Visit opened = new Visit(new ModelCluster(scenario), null);
+    for (String told : STEPS.split(opening)) {
+      opened = opened.after(opened.find(told).orElseThrow());
+    }
+    return opened;
   }
 
   /** The breach that the history ends in, or its first step that cannot be taken. */
@@ -79,10 +91,7 @@ final class ModelSearch {
 
   /** Each history has its own odds for each kind of step, so that some are nearly all of a few. */
   static Optional<String> random(Scenario scenario, String opening, int histories, int length) {
-    Visit opened = new Visit(new ModelCluster(scenario), null);
-    for (String told : STEPS.split(opening)) {
-      opened = opened.after(opened.find(told).orElseThrow());
-    }
+    Visit opened = open(scenario, opening);
     SplittableRandom random = new SplittableRandom(1);
     for (int history = 0; history < histories; history++) {
       Map<Deed, Double> odds = new EnumMap<>(Deed.class);

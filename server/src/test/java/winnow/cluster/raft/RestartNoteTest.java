@@ -9,15 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 
 /** One of three real voters restarts while another is away. */
 class RestartNoteTest {
@@ -52,6 +53,39 @@ class RestartNoteTest {
 
       assertThat(version(node)).isEqualTo(version);
     }
+  }
+
+  /** It still sends its pulses, and so counts as up. */
+  @Test
+  void theLeaderRestartsAndServesWhileAnotherVotersDiskHangs() {
+    TestNode sick = follower.id() < third.id() ? follower : third;
+    var _ = sick.stallDisk();
+    long until = System.nanoTime() + Duration.ofSeconds(3).toNanos();
+    await("some writes", () -> write(leader, 1) > 0 && System.nanoTime() > until);
+    long version = version(leader);
+
+    leader.stop();
+    leader.start();
+
+    assertThat(version(leader)).isEqualTo(version);
+  }
+
+  /** The follower's machine may have been resumed, after it had run with the leader alone. */
+  @Test
+  void aFollowerServesIfTheLeaderDiedWhileItWasStopped() {
+    long version = write(leader, 1);
+    String dead = Integer.toString(leader.id());
+    List.of(follower, leader).forEach(TestNode::stop);
+
+    follower.start();
+
+    await("a verdict", () -> follower.serves() || follower.giveUp().isNotable());
+    KnownBug.shows(
+        "Waiting for node " + dead + ", since this node cannot show that its log is current",
+        () -> assertThat(follower.serves() ? "" : follower.giveUp().reason()).isEmpty());
+    assertThat(follower.giveUp().describe()).contains("winnow give-up --at sql " + dead);
+    follower.giveUp(dead);
+    assertThat(version(follower)).isEqualTo(version);
   }
 
   /** The one that vouches never stopped, but was cut off, and lacks the entries. */
@@ -176,25 +210,8 @@ class RestartNoteTest {
     assertThat(leader.leads()).isTrue();
   }
 
-  @Test
-  void theNoteOfAFolderThatIsGoneIsDeleted(@TempDir Path memory) throws IOException {
-    NoteFile.open(new NodePaths(memory.resolve("gone"), null, memory), 1).close();
-    NoteFile.open(new NodePaths(leader.folder, null, memory), 2).close();
-    NoteFile.open(new NodePaths(third.folder, null, memory), 3).close();
-
-    assertThat(notesIn(memory))
-        .extracting(note -> note.getFileName().toString().charAt(0))
-        .containsExactlyInAnyOrder('2', '3');
-  }
-
   private Map<Integer, Incarnation> knownTo(TestNode node) {
     return leader.call(node, new LogClaim.Ask()).known();
-  }
-
-  private static List<Path> notesIn(Path memory) throws IOException {
-    try (Stream<Path> files = Files.walk(memory)) {
-      return files.filter(Files::isRegularFile).toList();
-    }
   }
 
   static void assertWaitsFor(TestNode absent, TestNode restarted, long version) {

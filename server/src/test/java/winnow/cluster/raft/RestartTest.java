@@ -47,6 +47,20 @@ class RestartTest {
     }
   }
 
+  /** Or it could not call that one after a crash. */
+  @Test
+  void aNodesPapersSoonKnowANewMember() {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      TestNode second = cluster.node(1);
+      cluster.add("");
+      awaitState(second, state -> state.cluster().members().size() == 3);
+
+      second.crashSoon();
+
+      assertThat(second.knownMembers()).isEqualTo(3);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a,b", "a${user.name}b"})
   void aVoterKeepsItsLogInAFolderOfAnyName(String name) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.cluster.raft.LogStatus.Trust;
 import winnow.cluster.raft.ModelCluster.Flaw;
 import winnow.cluster.raft.ModelCluster.Scenario;
@@ -102,6 +101,9 @@ class SurveyHistoriesTest {
     private static final String ONE_MOVES =
         "1 dies; 1' starts with the folder of 1; 1' hears 2; 1' hears 3; 1' finds its floor;";
 
+    private static final String ONE_IS_CLONED =
+        "1 dies; 1 is saved; 1 starts; 1' starts with the snapshot of 1;";
+
     private static final Scenario ONE_IS_SAVED =
         new Scenario(THREE, 1, 0, 1, 2, 2, 1, Flaw.NONE).saving(1);
 
@@ -166,20 +168,59 @@ class SurveyHistoriesTest {
           .containsSubsequence("1 is saved", "1 is resumed", "1 trusts its note");
     }
 
-    /** Both pass the first survey before the witness hears of either, and then look alike. */
-    @Test
-    void aSnapshotThatStartsOnTwoMachinesAtOnceLosesNoEntry() {
-      Optional<String> outcome =
-          ModelSearch.replay(
-              anythingAmong(THREE).saving(1).with(Flaw.SNAPSHOT_ON_TWO_MACHINES),
-              """
-              1 dies; 1 is saved; 1 starts; 1' starts with the snapshot of 1;
+    /** Both pass the first survey before the witness hears that either has. */
+    @ParameterizedTest
+    @EnumSource(names = {"SUCCESSORS_LOOK_ALIKE", "SUCCESSOR_NOT_ANNOUNCED"})
+    void aSnapshotThatStartsOnTwoMachinesAtOnceLosesNoEntry(Flaw flaw) {
+      Scenario sound = anythingAmong(THREE).saving(1);
+      String history =
+          ONE_IS_CLONED
+              + """
               1 hears 2; 1' hears 2; 1 trusts its note; 1' trusts its note;
               1 hears 2; 1' hears 2; 1 trusts its note; 1' trusts its note;
               3 adds an entry; 3 appends to 1; 2 stands; 2 gets the vote of 1'; 2 wins
-              """);
+              """;
 
-      KnownBug.shows(LOSS, () -> assertThat(outcome.orElse("")).isNotEqualTo(LOSS));
+      assertThat(ModelSearch.replay(sound.with(flaw), history)).contains(LOSS);
+      assertThat(ModelSearch.replay(sound, history)).contains("impossible: 1 trusts its note");
+    }
+
+    @Test
+    void noShortHistoryOfTwoClonesLosesOne() {
+      Scenario cloned = new Scenario(THREE, 1, 1, 2, 2, 2, 1, Flaw.NONE).saving(1);
+
+      assertThat(ModelSearch.all(cloned, ONE_IS_CLONED)).isEmpty();
+      assertThat(ModelSearch.all(cloned.with(Flaw.SUCCESSOR_NOT_ANNOUNCED), ONE_IS_CLONED))
+          .isPresent();
+    }
+
+    @ParameterizedTest
+    @MethodSource("large")
+    void noRandomHistoryOfTwoClonesLosesOne(Scenario scenario) {
+      assertThat(ModelSearch.random(scenario.saving(2), ONE_IS_CLONED, 2000, 100)).isEmpty();
+    }
+
+    /**
+     * To 1 and 3 the two histories look alike from where they join. So if 2 fails while 1 is
+     * stopped, 1 must wait for it.
+     */
+    @Test
+    void aNoteThatEitherOtherVoterCouldVouchForWouldLoseOne() {
+      Scenario sound = anythingAmong(THREE).saving(1);
+      String unseenByThree =
+          """
+          1 is saved; 1 starts; 1 hears 2; 1 trusts its note;
+          2 stands; 2 gets the vote of 1; 2 wins; 2 appends to 1; 1 dies; 1 is resumed;
+          """;
+      String restart =
+          "2 dies; 1 starts; 1 hears 3; 1 trusts its note; 3 adds an entry; 3 appends to 1";
+      Scenario lenient = sound.with(Flaw.NO_WITNESSES);
+
+      assertThat(ModelSearch.replay(lenient, "1 dies;" + restart)).isEmpty();
+      assertThat(ModelSearch.replay(lenient, "1 dies;" + unseenByThree + restart))
+          .contains("two entries are committed at one index");
+      assertThat(ModelSearch.replay(sound, "1 dies;" + restart))
+          .contains("impossible: 1 trusts its note");
     }
 
     @Test

@@ -187,17 +187,49 @@ public final class TestNode {
     boots++;
   }
 
-  /** Of the folder and the machine's memory, whose files come back as the same ones. */
+  /** Of a stopped node's folder, and its machine's memory. */
   Runnable snapshotMachine() {
     Path disk = backUp();
     int boot = boots;
-    Path note = note();
-    byte[] noted = assertDoesNotThrow(() -> Files.readAllBytes(note));
+    byte[] noted = assertDoesNotThrow(this::readNote);
     return () -> {
       restore(disk);
       boots = boot;
-      assertDoesNotThrow(() -> Files.write(note, noted));
+      assertDoesNotThrow(() -> writeNote(noted));
     };
+  }
+
+  /** Of a stopped node, with its memory and the address that it gives. */
+  TestNode cloneMachine() throws IOException {
+    TestNode clone = new TestNode(cluster, backUp(), zone);
+    clone.advertise(link);
+    clone.writeNote(readNote());
+    cluster.nodes.add(clone);
+    return clone;
+  }
+
+  private byte[] readNote() throws IOException {
+    try (NoteFile file = openNote()) {
+      byte[] noted = file.read();
+      assertThat(noted).as("its restart note").isNotEmpty();
+      return noted;
+    }
+  }
+
+  private void writeNote(byte[] noted) throws IOException {
+    try (NoteFile file = openNote()) {
+      file.write(noted);
+    }
+  }
+
+  private NoteFile openNote() throws IOException {
+    long identity = NodeIdentity.load(new LocalDisk(folder)).identity();
+    return NoteFile.open(new NodePaths(folder, null, memory()), identity);
+  }
+
+  /** What this very process tells a survey. */
+  LogClaim claim() {
+    return TestCluster.retry(() -> network.call(link, new LogClaim.Ask(), 5000));
   }
 
   Path note() {

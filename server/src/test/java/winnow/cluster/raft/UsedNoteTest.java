@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cluster.raft.RestartNoteTest.assertWaitsFor;
 import static winnow.cluster.raft.TestCluster.await;
 import static winnow.cluster.raft.TestCluster.awaitState;
+import static winnow.cluster.raft.TestCluster.version;
 import static winnow.cluster.raft.TestCluster.write;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +54,54 @@ class UsedNoteTest {
 
       assertWaitsFor(keeper, saved, version);
     }
+  }
+
+  /** Each passes its first survey before the witness is told that either has. */
+  @Test
+  void twoClonesOfAStoppedMachineDoNotBothVote() throws IOException {
+    try (var cluster = new TestCluster(folder, 3)) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      TestNode witness = cluster.leader();
+      TestNode original = cluster.others(witness).getFirst();
+      TestNode third = cluster.others(witness).getLast();
+      int id = original.id();
+      third.stop();
+      long version = write(original, 1);
+      awaitState(original, state -> !state.cluster().isUp(third.id()));
+      Incarnation noted = original.claim().incarnation();
+      original.stop();
+      TestNode clone = original.cloneMachine();
+      List<TestNode> both = List.of(original, clone);
+      cluster.silentAddresses.add(original.link());
+      AtomicBoolean bothHavePassed = new AtomicBoolean();
+      // A clone that gives the note up is not heard, or it would unseat the other.
+      Predicate<Incarnation> heard =
+          own -> bothHavePassed.get() ? own.rank() == noted.rank() : own.equals(noted);
+      cluster.mute(
+          (from, message) ->
+              from != id
+                  || (message instanceof Surveyor.Introduce word
+                      && !heard.test(word.incarnations().getOrDefault(id, noted))));
+      for (TestNode one : both) {
+        one.start();
+        await("its first survey", () -> one.claim().incarnation().outranks(noted));
+      }
+
+      bothHavePassed.set(true);
+
+      assertThat(both).as("the two clones").anyMatch(UsedNoteTest::waitsOn);
+      clone.stop();
+      cluster.heal();
+      third.start();
+      assertThat(version(original)).isEqualTo(version);
+    }
+  }
+
+  /** Whether it still surveys after another 3 s. */
+  private static boolean waitsOn(TestNode voter) {
+    long waited = voter.giveUp().waitedMillis();
+    await("a verdict", () -> voter.isCurrent() || voter.giveUp().waitedMillis() > waited + 3000);
+    return !voter.isCurrent();
   }
 
   /** The voter stands still between telling the witness and asking it. */
@@ -102,12 +153,11 @@ class UsedNoteTest {
       await("its vote", () -> second.serves() && second.isCurrent());
       await("a link", () -> voter.reaches(second));
       restored.complete(null);
-      long waited = voter.giveUp().waitedMillis();
 
-      await("a verdict", () -> voter.isCurrent() || voter.giveUp().waitedMillis() > waited + 3000);
-      assertThat(voter.isCurrent()).isFalse();
+      assertThat(waitsOn(voter)).isTrue();
       cluster.heal();
       await("its vote", voter::isCurrent);
+      assertThat(write(voter, 1)).isPositive();
     }
   }
 }

@@ -1,0 +1,21 @@
+# Open: a restarted voter waits for a witness that died at the same moment
+
+**Found by** an unsteady `HealthyMajorityTest.twoOfThreeNodesServeAfterOneOfThemRestarts`, and then by the core tester (a model).
+
+**How it shows.** Of three nodes two are killed together, and one is started again. If the other was its first witness, as the leader is for a follower, it waits, and logs the `give-up` command that ends the wait.
+
+**Why no rule can serve here.** Let 1 restart, 2 be absent and 3 run. In one history 2 has just died. In another, 1's stopped machine was saved with its memory, started on 2's word while 3 was cut off, committed with 2, and was resumed.
+That is one restored voter, which must lose nothing. 1 and 3 hold the same bytes in both. So if 2 may vouch alone then 3 may not, and one of the two deaths means a wait.
+`SurveyHistoriesTest.aNoteThatEitherOtherVoterCouldVouchForWouldLoseOne` replays both.
+
+| Attempt | Outcome |
+|---|---|
+| Either voter may vouch | Two entries at one index, in that replay |
+| Put the other witness first | Moves the wait to the other death |
+| Compare the clocks of 1 and 3 across the stop | A hypervisor may advance a resumed clock, and time would decide safety. Not built. |
+
+**What was mended.** The note was renewed every 500 ms. So it named a dead voter for that long, and named nobody for that long after the voters grew to three, which is when the test strikes.
+It is now renewed every 50 ms, and before a change of voters is acknowledged. One late answer no longer drops the leader from it. Which of these failed the test was not seen, since no log was kept.
+
+**Tests.** That test killed nodes 1 and 2 whoever led, and so could also ask for the impossible order. It now kills the two followers, as early as before. The other order is
+`RestartNoteTest.aFollowerServesIfTheLeaderDiedWhileItWasStopped`, which is expected to fail, and checks that `give-up` then loses nothing.
