@@ -7,11 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
 import winnow.base.row.Field;
@@ -101,34 +102,20 @@ class WholeWritesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void thoseOfOneFeedKeepTheirOrderAcrossTablesThroughFailovers(int seed) {
-    assertThat(storedInOrderThroughFailovers(seed, 0)).isEqualTo(900);
+    assertAllStoredInOrder(seed, 0);
   }
 
-  /** Two lost appends in a row can outlast a table's deadline, and its writes are then refused. */
+  static IntStream manySeeds() {
+    return IntStream.rangeClosed(1, 100);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void thoseThatAreStoredKeepTheirOrderWhileMessagesGetLost(int seed) {
-    assertThat(storedInOrderThroughFailovers(seed, 0.02)).isGreaterThan(600);
+  @MethodSource("manySeeds")
+  void noneIsRefusedWhileMessagesGetLost(int seed) {
+    assertAllStoredInOrder(seed, 0.02);
   }
 
-  /** About one seed in 25 shows it. Which ones do changes with every message that is added. */
-  @Test
-  void noneIsRefusedWhileMessagesGetLost() {
-    KnownBug.shows(
-        "stored writes",
-        () -> {
-          for (int seed = 1; seed <= 500; seed++) {
-            tables.clear();
-            writers.clear();
-            assertThat(storedInOrderThroughFailovers(seed, 0.02))
-                .as("stored writes")
-                .isEqualTo(900);
-          }
-        });
-  }
-
-  /** Returns how many of 900 were stored. The others must have been refused, and left nothing. */
-  private long storedInOrderThroughFailovers(int seed, double mischief) {
+  private void assertAllStoredInOrder(int seed, double mischief) {
     SimNode node = start(seed, 5);
     world.wires().setMischief(mischief);
     Map<Integer, List<CompletableFuture<Long>>> acks = new HashMap<>();
@@ -142,16 +129,14 @@ class WholeWritesTest {
       world.runFor(i % 20 == 0 ? 100 : 0);
     }
     world.runFor(20_000);
-    long stored = 0;
     for (List<CompletableFuture<Long>> ofFeed : acks.values()) {
-      ofFeed.removeIf(ack -> SqlState.UNAVAILABLE.equals(refusal(ack)));
-      assertThat(ofFeed.stream().map(CompletableFuture::resultNow).toList()).isSorted();
-      stored += ofFeed.size();
+      assertThat(ofFeed.stream().map(ack -> ack.getNow(null)).toList())
+          .doesNotContainNull()
+          .isSorted();
     }
-    assertThat(world.consensus().state().order().numbered()).isEqualTo(2 * stored);
-    assertThat(world.consensus().state().watermark()).isEqualTo(2 * stored);
+    assertThat(world.consensus().state().order().numbered()).isEqualTo(1800);
+    assertThat(world.consensus().state().watermark()).isEqualTo(1800);
     assertThat(world.consensus().state().order().excluded()).isZero();
-    return stored;
   }
 
   @Test

@@ -62,12 +62,14 @@ final class Replication {
     final int patienceFactor;
     int durableRows;
     long progressMillis;
+    long repeatedMillis;
     boolean resending;
 
     Link(int holder, int patienceFactor, long nowMillis) {
       this.holder = holder;
       this.patienceFactor = patienceFactor;
       this.progressMillis = nowMillis;
+      this.repeatedMillis = nowMillis;
     }
   }
 
@@ -166,7 +168,21 @@ final class Replication {
           ? (stuck && context.holders().isCalm()) || (slow && seemsDead(link, silence))
           : slow) {
         blame(link.holder, "it is " + lag + " ms behind");
+      } else if (!isLargeCluster() && !context.deadlines().isCrowded()) {
+        repeatIfLost(link, silence);
       }
+    }
+  }
+
+  /**
+   * A lost append or answer must not get a sound holder shunned. The last append is enough, since
+   * its answer tells of any gap. The waits double, so a holder that is only slow gets few.
+   */
+  private void repeatIfLost(Link link, long silenceMillis) {
+    long waitMillis = Math.max(context.limits().slowMillis(), silenceMillis) / 2;
+    if (!stopped && Math.min(silenceMillis, now() - link.repeatedMillis) >= waitMillis) {
+      link.repeatedMillis = now();
+      call(link, pending.getLast());
     }
   }
 

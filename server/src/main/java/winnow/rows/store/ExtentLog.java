@@ -85,6 +85,10 @@ final class ExtentLog implements Rows, AutoCloseable {
 
   void sync() {
     requireAppendable();
+    if (syncedSize > 0 && syncedSize == index.size()) {
+      // A repeated append must cost a slow disk nothing.
+      return;
+    }
     change(
         () -> {
           writeAhead();
