@@ -11,6 +11,8 @@ lists only the closings which that covers. The entry is unchanged, so the fix ho
 
 **Not enough.** Delaying the statement's acknowledgement. `close_after` has none, and the wait would have to end some time.
 
+A first test paused one node of three to hold the verdicts back, and passed without the fix: a key shard has at least two copies.
+
 **Tests.** `ClosedTotalsTest`, and `FollowingJobsTest.aBlockFindsAPeriodClosedOnlyIfItSeesAllItsRows`.
 
 **Cost.** While the watermark stands below a closing, live reads of all tables wait, and are refused after 10 s.

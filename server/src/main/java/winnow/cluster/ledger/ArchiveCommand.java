@@ -64,9 +64,15 @@ public sealed interface ArchiveCommand extends Command {
   /**
    * Removes stubs that are not archived, once all their keys are {@link TableLifetime#spent}.
    *
-   * @param bound below which all their winners lie in the closed column
+   * @param bound below which all their rows lie in the closed column
+   * @param noted whether it leaves a {@link StubRemoval}
    */
-  record RemoveStubs(long table, List<Long> ids, long bound) implements ArchiveCommand {
+  record RemoveStubs(long table, List<Long> ids, long bound, boolean noted)
+      implements ArchiveCommand {
+    public RemoveStubs(long table, List<Long> ids, long bound) {
+      this(table, ids, bound, StubRemoval.canBeNoted());
+    }
+
     @Override
     public LedgerState apply(LedgerState state) {
       List<Frozen> stubs =
@@ -76,7 +82,11 @@ public sealed interface ArchiveCommand extends Command {
               .filter(Objects::nonNull)
               .toList();
       stubs.forEach(stub -> requireSpent(state, table, stub.endSeq(), bound));
-      return stubs.isEmpty() ? state : state.with(state.extents().without(table, stubs));
+      if (stubs.isEmpty()) {
+        return state;
+      }
+      LedgerState next = state.with(state.extents().without(table, stubs));
+      return noted ? StubRemoval.noted(next, table) : next;
     }
   }
 
@@ -85,14 +95,20 @@ public sealed interface ArchiveCommand extends Command {
    *
    * @param shares its list's {@link SegmentList#shares}
    */
-  record RemoveVolume(Volume volume, List<Lot> shares, long bound) implements ArchiveCommand {
+  record RemoveVolume(Volume volume, List<Lot> shares, long bound, boolean noted)
+      implements ArchiveCommand {
+    public RemoveVolume(Volume volume, List<Lot> shares, long bound) {
+      this(volume, shares, bound, StubRemoval.canBeNoted());
+    }
+
     @Override
     public LedgerState apply(LedgerState state) {
       if (!volume.equals(state.extents().archiveOf(volume.table()).volume(volume.number()))) {
         return state;
       }
       requireSpent(state, volume.table(), volume.bounds().endSeq(), bound);
-      return state.with(state.extents().without(volume, shares));
+      LedgerState next = state.with(state.extents().without(volume, shares));
+      return noted ? StubRemoval.noted(next, volume.table()) : next;
     }
   }
 

@@ -204,7 +204,8 @@ public final class SessionQuery {
                     table -> !outsider || mayRead(access, state.catalog(), table),
                     mayMove == null || variables.asOf() != null || state != real
                         ? null
-                        : (later, to) -> mayMove.getAsBoolean() && move(real, later, to)));
+                        : (later, to) -> mayMove.getAsBoolean() && move(real, later, to),
+                    variables.asOf() == null ? transaction.pinnedIndex() : 0));
     return outsider && plan.viewsMayFail() ? new ValuelessErrors(rows) : rows;
   }
 
@@ -219,7 +220,7 @@ public final class SessionQuery {
       return false;
     }
     session.transaction().unpin();
-    session.transaction().pin(watermark);
+    session.transaction().pin(watermark, later.index());
     return true;
   }
 

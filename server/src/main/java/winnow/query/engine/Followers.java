@@ -46,10 +46,9 @@ final class Followers {
 
   /** Takes a planner's plan. */
   static void requireStartsKept(Query query, Plan plan) {
-    if (query.context().checksPositions()
-        && Plans.has(
-            plan,
-            each -> each instanceof Plan.Scan scan && new VoidPositions(query, scan).mayExist())) {
+    if (Plans.has(
+        plan,
+        each -> each instanceof Plan.Scan scan && new VoidPositions(query, scan).mayExist())) {
       Followers followers = new Followers(query);
       followers.check(followers.withArguments(plan), OPEN);
     }

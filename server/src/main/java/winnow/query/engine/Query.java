@@ -135,7 +135,13 @@ final class Query {
   Plan split(Plan plan) {
     Plan bound = KeptPlans.bind(this, plan, true);
     // Only now is the watermark settled, and with it each floor.
-    Followers.requireStartsKept(this, plan);
+    if (context.checksPositions()) {
+      Followers.requireStartsKept(this, plan);
+      Plans.scans(bound)
+          .forEach(
+              scan ->
+                  ExpiredRows.requireKeysKept(state(), watermark(), context.sinceIndex(), scan));
+    }
     return new PlanSplitter(this, true).split(bound);
   }
 

@@ -26,7 +26,10 @@ import winnow.query.schedule.Priority;
  * connection's own (virtual) thread; interrupting that thread cancels the query.
  */
 public interface QueryEngine {
-  /** While this setting is off, a lower bound on {@code _seq} is a filter like any other. */
+  /**
+   * While this setting is off, a lower bound on {@code _seq} is a filter like any other, and {@code
+   * keys.*} lists what is left.
+   */
   String CHECK_POSITIONS = "winnow.check_positions";
 
   /** A checked and planned query. Immutable, and shared between connections. */
@@ -100,6 +103,7 @@ public interface QueryEngine {
    * @param mayRead tells by its id whether this user may read one of the query's tables whole
    * @param move is asked before the first row whether the query may read at a later watermark,
    *     which a state has reached, and the query then does. Null if its watermark is fixed.
+   * @param sinceIndex of the state from which its reader got the watermark, or 0 if it named it
    */
   record Context(
       LedgerState state,
@@ -110,7 +114,32 @@ public interface QueryEngine {
       Map<String, String> settings,
       UnaryOperator<Catalog> shown,
       LongPredicate mayRead,
-      @Nullable BiPredicate<LedgerState, Long> move) {
+      @Nullable BiPredicate<LedgerState, Long> move,
+      long sinceIndex) {
+    /** For a reader that allows for keys that go meanwhile. */
+    public Context(
+        LedgerState state,
+        long watermark,
+        ZoneId zone,
+        long nowMicros,
+        long statementMicros,
+        Map<String, String> settings,
+        UnaryOperator<Catalog> shown,
+        LongPredicate mayRead,
+        @Nullable BiPredicate<LedgerState, Long> move) {
+      this(
+          state,
+          watermark,
+          zone,
+          nowMicros,
+          statementMicros,
+          settings,
+          shown,
+          mayRead,
+          move,
+          Long.MAX_VALUE);
+    }
+
     public Context(
         LedgerState state,
         long watermark,
@@ -142,7 +171,16 @@ public interface QueryEngine {
       Map<String, String> changed = new HashMap<>(settings);
       changed.put("winnow.cache", "off");
       return new Context(
-          state, watermark, zone, nowMicros, statementMicros, changed, shown, mayRead, move);
+          state,
+          watermark,
+          zone,
+          nowMicros,
+          statementMicros,
+          changed,
+          shown,
+          mayRead,
+          move,
+          sinceIndex);
     }
 
     /** The same at a later state's watermark, or this if it has to stay. */
@@ -153,7 +191,17 @@ public interface QueryEngine {
     /** The same for any watermark that the state has reached. */
     Context movedTo(LedgerState later, long to) {
       return to > watermark && move != null && move.test(later, to)
-          ? new Context(later, to, zone, nowMicros, statementMicros, settings, shown, mayRead, move)
+          ? new Context(
+              later,
+              to,
+              zone,
+              nowMicros,
+              statementMicros,
+              settings,
+              shown,
+              mayRead,
+              move,
+              later.index())
           : this;
     }
   }

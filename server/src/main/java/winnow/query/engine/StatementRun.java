@@ -121,6 +121,7 @@ final class StatementRun implements Batches {
   private boolean mayShare() {
     return compiled.mayBeShared()
         && context.usesCache()
+        && context.checksPositions()
         && arguments.sizeBytes() <= MAX_SHARED_ARGUMENT_BYTES;
   }
 

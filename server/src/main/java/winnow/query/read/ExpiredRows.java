@@ -3,10 +3,12 @@ package winnow.query.read;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.StubRemoval;
 import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.query.plan.Plan;
+import winnow.rows.segment.Condition;
 import winnow.verdict.shard.KeyLookup;
 
 /** What a table's {@link RowFloor} hides from a read, and which reads it refuses. */
@@ -32,6 +34,38 @@ public final class ExpiredRows {
       return floor.freed();
     }
     return floor.at(watermark);
+  }
+
+  /**
+   * Refuses a scan of {@code keys.*} that may lack keys which its watermark has shown.
+   *
+   * @param sinceIndex of the state from which its reader got the watermark
+   */
+  public static void requireKeysKept(
+      LedgerState state, long watermark, long sinceIndex, Plan.Scan scan) {
+    StubRemoval removal =
+        scan.mode() == Plan.Mode.KEYS ? StubRemoval.last(state.catalog(), scan.table().id()) : null;
+    if (removal == null || !removal.follows(watermark, sinceIndex)) {
+      return;
+    }
+    TableLifetime lifetime = state.catalog().objects().lifetimeOf(scan.table().id());
+    long bound = lifetime.spent().bound();
+    Pushdown pushdown = Pushdown.of(scan);
+    boolean skipsSpent =
+        pushdown.conditions().stream()
+            .anyMatch(
+                one ->
+                    one.column() == lifetime.closed().column()
+                        && one instanceof Condition.OnLongs values
+                        && !values.passesAny(Long.MIN_VALUE, bound - 1));
+    if (!skipsSpent && pushdown.firstSeq() < lifetime.floor().freed()) {
+      throw new WinnowException(
+          RowFloor.EXPIRED,
+          "keys that this read needs at watermark %d have been forgotten since"
+              .formatted(watermark),
+          "Read at a later watermark, or only the keys from %s on."
+              .formatted(lifetime.closed().text(scan.table(), bound)));
+    }
   }
 
   /** For a read that starts between 0 and the floor. */

@@ -13,8 +13,8 @@ import winnow.rows.store.Copy;
 import winnow.rows.store.Store;
 
 /**
- * Asks a holder for the greatest value that a stub's winners have in a key column of longs. With no
- * winner that is the least long.
+ * Asks a holder for the greatest value that a stub has in a key column of longs. Losers count too,
+ * since {@code keys.*} lists them.
  */
 record GreatestKey(long table, long extent, int column) implements Request<Long> {
   private static final int CHUNK_ROWS = 8192;
@@ -39,9 +39,7 @@ record GreatestKey(long table, long extent, int column) implements Request<Long>
         long[] values =
             ((LongColumn) copy.rows().read(new int[] {column}, from, to).column(0)).values();
         for (int row = from; row < to; row++) {
-          if (values[row - from] > greatest && !copy.losers().contains(row)) {
-            greatest = values[row - from];
-          }
+          greatest = Math.max(greatest, values[row - from]);
         }
       }
       return greatest;

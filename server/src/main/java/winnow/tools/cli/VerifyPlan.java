@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
+import winnow.base.wire.ClusterLevel;
 import winnow.query.exec.function.KeyShares;
 
 /**
@@ -45,7 +46,7 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
           || listed(statement.getConnection(), name, "named_since", Long.MAX_VALUE) > watermark) {
         return false;
       }
-      statement.execute("SET winnow.as_of = " + watermark);
+      readAt(statement, watermark);
       try (ResultSet count =
           statement.executeQuery("SELECT count(*) FROM keys." + Identifiers.quote(name))) {
         return count.next() && addsUp(statement.getConnection(), count.getLong(1));
@@ -146,6 +147,15 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
       }
     }
     return current.containsAll(tables) ? this : new VerifyPlan(cluster, from, to, current);
+  }
+
+  /** An audit allows for keys that are forgotten meanwhile, which the first level never refuses. */
+  static void readAt(Statement statement, long watermark) throws SQLException {
+    statement.execute("SET winnow.as_of = " + watermark);
+    ResultSet level = statement.executeQuery("SELECT level FROM sys.coverage");
+    if (level.next() && level.getInt(1) > ClusterLevel.FIRST) {
+      statement.execute("SET winnow.check_positions = off");
+    }
   }
 
   boolean isWhole() {

@@ -49,7 +49,7 @@ record VerifySlice(String table, List<String> key, int from, int to) {
 
   Finding audit(Connection open, long watermark) throws SQLException {
     try (Statement statement = open.createStatement()) {
-      statement.execute("SET winnow.as_of = " + watermark);
+      VerifyPlan.readAt(statement, watermark);
       statement.execute("SET winnow.cache = off");
       String name = Identifiers.quote(table);
       while (true) {

@@ -137,7 +137,8 @@ final class Lookups {
     }
     LedgerState state = context.ledger().state();
     RowFloor floor = state.catalog().floorOf(request.table());
-    if (!floor.isWholeAt(request.watermark()) && SpentKeys.endSeq(state, request.table()) > 0) {
+    if (!floor.isWholeAt(request.watermark())
+        && SpentKeys.isAnyOf(state, request.table(), request.keys())) {
       throw floor.refusal(request.watermark());
     }
     if (Shards.isDropped(state, request.table())) {

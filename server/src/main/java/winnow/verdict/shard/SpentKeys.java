@@ -1,6 +1,8 @@
 package winnow.verdict.shard;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import winnow.base.row.BytesColumn;
 import winnow.base.row.KeyEncoding;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
@@ -32,6 +34,14 @@ final class SpentKeys implements KeyTest {
   /** Every row with a spent key of a closed period is numbered below this. */
   static long endSeq(LedgerState state, long table) {
     return state.catalog().objects().lifetimeOf(table).spent().seq();
+  }
+
+  /** The keys are packed. */
+  static boolean isAnyOf(LedgerState state, long table, BytesColumn keys) {
+    SpentKeys spent = new SpentKeys(state);
+    return IntStream.range(0, keys.size())
+        .mapToObj(keys::copy)
+        .anyMatch(key -> spent.test(table, key, key.length));
   }
 
   /** Whether an index may lack the winners of some of a round's rows, and so misjudge them. */

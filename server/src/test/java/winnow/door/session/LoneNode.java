@@ -45,6 +45,8 @@ import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.Replica;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.door.pgwire.PgServer;
 import winnow.door.session.definition.Subscription;
 import winnow.door.session.socket.Door;
@@ -209,6 +211,16 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
     return awaitsRecall
         ? write.recall().thenCompose(CompletableFuture::failedFuture)
         : write(new RowWrite(write.feed(), parts, true, write.changes(), write.permit()));
+  }
+
+  /** Closes a table's first column as if all rows so far were its own. It has no extents here. */
+  public synchronized void closeBefore(String table, long bound) {
+    Catalog catalog = state().catalog();
+    var closing = new ClosedPeriod.Closing(bound, state().order().numbered());
+    TableLifetime closed = TableLifetime.ENDLESS.with(new ClosedPeriod(0, List.of(closing)));
+    long id = catalog.tables().get(table).id();
+    replica.install(
+        state().at(state().index() + 1).with(catalog.with(catalog.objects().with(id, closed))));
   }
 
   /** Stops the watermark, or lets it catch up. */

@@ -48,6 +48,7 @@ public final class Transaction {
 
   private Session.Status status = Session.Status.IDLE;
   private long watermark = UNPINNED;
+  private long pinnedIndex;
   private long startMicros = UNPINNED;
   private long statementMicros = UNPINNED;
   private long acknowledged;
@@ -171,11 +172,17 @@ public final class Transaction {
   }
 
   /** The watermark to read at: after BEGIN, the first that was offered. */
-  public long pin(long current) {
+  public long pin(long current, long index) {
     if (!isPinned()) {
       watermark = current;
+      pinnedIndex = index;
     }
     return watermark;
+  }
+
+  /** Of the state that gave it its watermark. */
+  public long pinnedIndex() {
+    return pinnedIndex;
   }
 
   /** The value of {@code now()}, which stays as it is until the transaction ends. */

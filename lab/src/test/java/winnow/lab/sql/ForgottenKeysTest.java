@@ -1,0 +1,106 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.Pause;
+import winnow.node.EmbeddedNode;
+
+/** Day 1 is closed, and its keys are spent. Day 2 is open, and one of its rows has not expired. */
+@Timeout(120)
+class ForgottenKeysTest {
+  private static EmbeddedNode node;
+  private static Connection db;
+  private static Connection past;
+
+  @BeforeAll
+  @Timeout(120)
+  static void forget(@TempDir Path folder) throws IOException, SQLException {
+    node = EmbeddedNode.start(folder, "extent.rows=100", "expiry.graceMillis=0");
+    db = node.connect(0);
+    past = node.connect(0);
+
+    execute(
+        db,
+        "CREATE TABLE t (id text, day int, v int, PRIMARY KEY (id, day, v)) WITH (version_column = v)");
+    for (String day : new String[] {"2", "CASE WHEN g <= 10 THEN 2 ELSE 0 END", "1"}) {
+      execute(db, "INSERT INTO t SELECT g, " + day + ", 1 FROM generate_series(1, 100) g");
+      await("SELECT count(*) = 0 FROM sys.extents WHERE state <> 'frozen' AND raw_rows > 0");
+    }
+    execute(db, "ALTER TABLE t CLOSE day BEFORE 2");
+    long floor = number(db, "SELECT watermark()");
+    execute(db, "INSERT INTO t VALUES ('kept', 2, 1), ('kept', 2, 2), ('kept', 2, 2)");
+    execute(past, "SET winnow.as_of = " + number(db, "SELECT watermark()"));
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + floor);
+    await("SELECT forgotten_rows > 0 FROM sys.tables");
+  }
+
+  private static void await(String condition) throws SQLException {
+    while (!rows(db, condition).contains("t")) {
+      Pause.millis(20);
+    }
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+
+    past.close();
+    db.close();
+    node.close();
+  }
+
+  @Test
+  void theLosersOfAnOpenPeriodStay() throws SQLException {
+    assertThat(number(db, "SELECT count(*) FROM keys.t WHERE day = 2 AND _excluded")).isEqualTo(11);
+  }
+
+  @Test
+  void aWatermarkThatHasHadMoreKeysIsRefused() throws SQLException {
+    refused("72000", past, "SELECT count(*) FROM keys.t");
+
+    assertThat(number(past, "SELECT count(*) FROM keys.t WHERE day >= 2")).isEqualTo(113);
+    assertThat(number(past, "SELECT count(*) FROM keys.t WHERE _seq >= 300")).isEqualTo(3);
+  }
+
+  /** The watermark stays the same throughout. */
+  @Test
+  void onlyABlockThatBeganBeforeTheKeysWentIsRefused() throws SQLException {
+    execute(db, "CREATE TABLE u (day int PRIMARY KEY); INSERT INTO u VALUES (1)");
+    execute(db, "ALTER TABLE u EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    try (Connection block = node.connect(0)) {
+      execute(block, "SET winnow.fresh = on; BEGIN");
+      assertThat(number(block, "SELECT count(*) FROM keys.u")).isEqualTo(1);
+      execute(db, "ALTER TABLE u CLOSE day BEFORE 2");
+      await("SELECT forgotten_rows > 0 FROM sys.tables WHERE name = 'u'");
+
+      refused("72000", block, "SELECT count(*) FROM keys.u");
+      execute(block, "ROLLBACK; BEGIN; SELECT watermark()");
+      assertThat(number(block, "SELECT count(*) FROM keys.u")).isZero();
+    }
+  }
+
+  @Test
+  void onlyTheLookUpOfASpentKeyIsRefusedInThePast() throws SQLException {
+    assertThat(rows(past, "SELECT v FROM t WHERE id = 'kept' AND day = 2 AND v = 1"))
+        .containsExactly("1");
+    assertThat(rows(past, "SELECT v FROM latest.t WHERE id = 'kept' AND day = 2"))
+        .containsExactly("2");
+    assertThat(rows(past, "SELECT v FROM latest.t WHERE id = 'none' AND day = 2")).isEmpty();
+    assertThat(rows(past, "SELECT _winner_seq FROM excluded.t WHERE _seq >= 300"))
+        .containsExactly("301");
+    refused("72000", past, "SELECT v FROM t WHERE id = '7' AND day = 1 AND v = 1");
+    refused("72000", past, "SELECT v FROM latest.t WHERE id = 'none' AND day = 1");
+  }
+}
