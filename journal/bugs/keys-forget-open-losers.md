@@ -12,6 +12,6 @@ unless its filter leaves out the spent keys. The note is a new field, so that ha
 **Ways that lost.** Refusing every `as_of` once any key is forgotten would refuse today's watermark for ever. Giving each removal a sequence number needs a cluster that can store rows,
 which one with full disks cannot. So two live reads of an idle cluster can still list different keys under one watermark.
 
-**Test.** `ForgottenKeysTest`.
+**Test.** `ForgottenKeysTest`. A case of `SpentKeysTest` had counted 500 losers of an open day among the forgotten rows.
 
 **Cost.** A stub with a loser of an open period stays until that closes. `winnow verify` turns the check off, since it allows for forgotten rows itself.

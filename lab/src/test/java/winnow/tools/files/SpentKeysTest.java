@@ -120,7 +120,7 @@ class SpentKeysTest {
       insert(db, "t", 2, 1000, 1);
       execute(db, CLOSE);
       expire(db);
-      await(() -> number(db, "SELECT forgotten_rows FROM sys.tables") == 2500);
+      await(() -> number(db, "SELECT forgotten_rows FROM sys.tables") == 2000);
       run(node, 0, "backup", backup);
     }
     try (EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh"));
