@@ -128,6 +128,16 @@ final class Oracle {
     compareWritten(lines("groupings.sql"));
   }
 
+  /** Compares so many {@link Crossings}, on tables of so many rows. */
+  void compareCrossings(long seed, int rows, int count) throws SQLException {
+    Sql.execute(postgres, "SET statement_timeout = '5s'; SET jit = off");
+    Crossings crossings = new Crossings(seed);
+    crossings.load(winnow, postgres, rows);
+    for (String sql : crossings.queries(count)) {
+      compare(new Case(sql, false, true));
+    }
+  }
+
   private void setBoth(String setting) throws SQLException {
     Sql.execute(winnow, "SET " + setting);
     Sql.execute(postgres, "SET " + setting);

@@ -60,6 +60,12 @@ public final class OracleCommand implements Callable<Integer> {
       description = "Tests versions and their latest rows instead, on one table of this many rows.")
   private int amendedRows;
 
+  @Option(
+      names = "--crossings",
+      description =
+          "Tests each operator with each type and use of a column instead, on tables of this many rows.")
+  private int crossedRows;
+
   @Override
   public Integer call() throws IOException, SQLException {
     try (Postgres reference = Postgres.start("fsync=off");
@@ -82,6 +88,10 @@ public final class OracleCommand implements Callable<Integer> {
   }
 
   private void compare(Oracle oracle, long each) throws IOException, SQLException {
+    if (crossedRows > 0) {
+      oracle.compareCrossings(each, crossedRows, queries);
+      return;
+    }
     if (groupedRows > 0) {
       oracle.compareGroupings(each, groupedRows);
       return;

@@ -14,7 +14,7 @@ import winnow.base.row.Batches;
 import winnow.base.row.WinnowException;
 import winnow.query.engine.Versions.Question;
 import winnow.query.engine.Versions.Version;
-import winnow.query.exec.Typing;
+import winnow.query.exec.function.Stability;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Ticket;
 import winnow.query.plan.Plan;
@@ -36,6 +36,22 @@ final class AggregateCache {
 
   /** The first rows of a plan, and the candidates from which later ones can be found. */
   record Found(List<Batch> rows, @Nullable Version candidates) {}
+
+  /** How the rows of a scan change as the watermark rises over one floor. */
+  private enum Change {
+    ONLY_ADDED,
+    ADDED_OR_SUPERSEDED,
+    /** Nothing that is made of such rows is kept. */
+    UNKNOWN;
+
+    static Change of(Plan.Scan scan) {
+      return switch (scan.mode()) {
+        case WINNERS, RAW, EXCLUDED -> ONLY_ADDED;
+        case LATEST -> ADDED_OR_SUPERSEDED;
+        case KEYS, UNCANCELLED -> UNKNOWN;
+      };
+    }
+  }
 
   private final Versions own;
   private final SharedResults keepers;
@@ -66,13 +82,13 @@ final class AggregateCache {
       return readFrom.apply(0);
     }
     Question question = question(query, partial, fragment.scan(), false);
-    Version local = unlessSuperseded(own.find(question, query.watermark()), query, fragment.scan());
+    Version local = toAddTo(own.find(question, query.watermark()), query, fragment.scan());
     if (local != null) {
       hits.increment();
       return advance(query, fragment, local, readFrom, made -> keep(question, made));
     }
     try (SharedResults.Making making = keepers.begin(query, question)) {
-      Version known = unlessSuperseded(making.recall(), query, fragment.scan());
+      Version known = toAddTo(making.recall(), query, fragment.scan());
       (known != null ? recalls : misses).increment();
       return advance(query, fragment, known, readFrom, made -> making.offer(keep(question, made)));
     }
@@ -141,7 +157,7 @@ final class AggregateCache {
           amongCandidates(
               query,
               question(query, plan, scan, true),
-              kept -> find.apply(unlessSuperseded(kept, query, scan)));
+              kept -> find.apply(toAddTo(kept, query, scan)));
       making.offer(rows == null ? null : keep(question, Version.at(query.watermark(), rows, null)));
       return rows;
     }
@@ -172,17 +188,24 @@ final class AggregateCache {
   }
 
   private static boolean stands(Version known, Query query, Plan.Scan scan) {
-    return known.watermark() >= query.watermark()
-        || (unlessSuperseded(known, query, scan) != null
-            && !RemoteRows.anyPasses(query, scan, known.watermark()));
+    Version start = toAddTo(known, query, scan);
+    return start != null
+        && (start.watermark() >= query.watermark()
+            || !RemoteRows.anyPasses(query, scan, start.watermark()));
+  }
+
+  /** A version that gives the query's result together with the rows since; null if none does. */
+  private static @Nullable Version toAddTo(@Nullable Version known, Query query, Plan.Scan scan) {
+    if (known == null || Change.of(scan) == Change.ONLY_ADDED) {
+      return known;
+    }
+    return unlessSuperseded(
+        known.watermark() > query.watermark() ? known.atStart() : known, query, scan);
   }
 
   /** A version of the latest rows can be added to only while none that it counts is superseded. */
-  private static @Nullable Version unlessSuperseded(
-      @Nullable Version known, Query query, Plan.Scan scan) {
-    if (known == null
-        || scan.mode() != Plan.Mode.LATEST
-        || known.watermark() >= query.watermark()) {
+  private static @Nullable Version unlessSuperseded(Version known, Query query, Plan.Scan scan) {
+    if (known.watermark() == query.watermark()) {
       return known;
     } else if (query.watermark() - known.watermark() > MOST_SUPERSEDED_ROWS) {
       return null;
@@ -224,19 +247,13 @@ final class AggregateCache {
                         && !Set.of("min", "max").contains(call.function()));
   }
 
-  /**
-   * A reader that follows {@code _seq} never repeats a query. These functions read more than the
-   * row.
-   */
+  /** A reader that follows {@code _seq} never repeats a query. */
   static boolean keeps(Query query, Plan plan, Plan.Scan scan) {
     return query.usesCache()
-        && scan.mode() != Plan.Mode.KEYS
+        && Change.of(scan) != Change.UNKNOWN
         && query.floorOf(scan).isWholeAt(query.watermark())
         && !Pushdown.of(scan).follows()
         && !Plans.has(plan, AggregateCache::roundsAsItMerges)
-        && !Plans.anyExpr(plan, Typing::isVolatile)
-        && !Plans.calls(plan, "current_setting")
-        && !Plans.calls(plan, "age")
-        && !Plans.calls(plan, "arrival_time");
+        && Stability.IMMUTABLE.covers(plan);
   }
 }

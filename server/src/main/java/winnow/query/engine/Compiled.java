@@ -2,7 +2,7 @@ package winnow.query.engine;
 
 import java.util.Set;
 import java.util.function.Supplier;
-import winnow.query.exec.Typing;
+import winnow.query.exec.function.Stability;
 import winnow.query.plan.Plan;
 import winnow.query.schedule.WorkKind;
 import winnow.query.sql.Explain;
@@ -30,22 +30,6 @@ record Compiled(
   private static final Set<String> WITH_EFFECTS =
       Set.of("pg_sleep", "pg_cancel_backend", "pg_terminate_backend");
 
-  /** Their values differ between sessions, or within a day at one watermark. */
-  private static final Set<String> PERSONAL =
-      Set.of(
-          "now",
-          "current_timestamp",
-          "transaction_timestamp",
-          "statement_timestamp",
-          "localtimestamp",
-          "current_user",
-          "session_user",
-          "user",
-          "current_role",
-          "current_setting",
-          "pg_backend_pid",
-          "arrival_time");
-
   Compiled keptBy(Supplier<Planned> keeper) {
     return new Compiled(identity, keeper, tables, bytes, shape, mayStartOver, mayBeShared);
   }
@@ -57,8 +41,7 @@ record Compiled(
             && Plans.hasScan(plan)
             && Plans.has(plan, each -> each instanceof Plan.Aggregate || each instanceof Plan.Sort)
             && !Plans.has(plan, Plan.SystemScan.class::isInstance)
-            && !Plans.anyExpr(plan, Typing::isVolatile)
-            && !Plans.calls(plan, PERSONAL);
+            && Stability.SNAPSHOT.covers(plan);
     return new Compiled(
         identity,
         () -> planned,

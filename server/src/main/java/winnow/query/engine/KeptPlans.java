@@ -102,7 +102,9 @@ final class KeptPlans {
   private void consider(ViewLayouts.Entry view, KeptAggregate wanted, Supplier<Plan> aggregate) {
     KeptLayout layout = view.layout();
     Expr onKeys = layout.shown().narrowingTo(wanted);
-    if (onKeys != null && layout.holdsIn(ZoneId.of(query.zone()))) {
+    // Groups are kept by floor. Once that is forgotten, only the table can tell what is answerable.
+    boolean hasFloor = query.state().catalog().floorOf(wanted.table()).isWholeAt(query.watermark());
+    if (onKeys != null && hasFloor && layout.holdsIn(ZoneId.of(query.zone()))) {
       Plan bound = aggregate.get();
       Expr condition = query.execution().foldIfSafe(onKeys);
       Plan page = query.execution().bind(layout.groups(wanted, condition));

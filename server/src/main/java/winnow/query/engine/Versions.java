@@ -27,7 +27,8 @@ final class Versions {
   record Question(Plan plan, String zone, long floor, long outvotedAt, boolean candidates) {}
 
   /**
-   * What a plan makes at every watermark from {@code from} to {@code watermark}.
+   * What a plan makes at the watermarks {@code from} and {@code watermark}. It makes the same at
+   * those between only if its scan never loses a row.
    *
    * @param leftOut for candidates, what is known of the other groups
    */
@@ -38,7 +39,12 @@ final class Versions {
           watermark, watermark, rows.stream().map(Vectors::withoutDictionaries).toList(), leftOut);
     }
 
-    /** The same, now that no row up to a later watermark has changed it. */
+    /** What it tells a read at a watermark between its ends, if rows may come and go there. */
+    Version atStart() {
+      return new Version(from, from, rows, leftOut);
+    }
+
+    /** The same, now that it is known to hold at a later watermark too. */
     Version standingAt(long later) {
       return new Version(from, Math.max(watermark, later), rows, leftOut);
     }

@@ -26,7 +26,7 @@ record CountedRows(TermBinder terms) {
   /** Each winner has its own, and a row that an outer join pads has none. */
   private Expr sequenceNumber(Term.Star star) {
     return terms.columnsOf(star, star.table()).stream()
-        .filter(Names.Column::hidden)
+        .filter(column -> column.hidden() && column.name().equals(PlanText.SEQ))
         .map(Names.Column::value)
         .findFirst()
         .orElseThrow(() -> Tokens.unsupported("counting whole rows of anything but a table"));

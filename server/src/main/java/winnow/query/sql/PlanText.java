@@ -26,6 +26,7 @@ import winnow.query.sql.rel.Rel;
 
 /** Writes a plan for EXPLAIN: one operator a line, each above its inputs. */
 public final class PlanText {
+  static final String SEQ = "_seq";
   static final String REPLACED_VERSION = "_replaced_version";
 
   private static final int MAX_NAME_CHARS = 120;
@@ -41,7 +42,7 @@ public final class PlanText {
 
   static String columnName(Table table, int column) {
     return switch (column) {
-      case Plan.Scan.SEQ -> "_seq";
+      case Plan.Scan.SEQ -> SEQ;
       case Plan.Scan.EXCLUDED -> "_excluded";
       case Plan.Scan.WINNER_SEQ -> "_winner_seq";
       case Plan.Scan.DIFFERS, Plan.Scan.KEPT_DIFFERS -> "_differs";

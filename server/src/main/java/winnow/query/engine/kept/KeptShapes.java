@@ -6,20 +6,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.value.Identifiers;
 import winnow.query.exec.aggregate.CallParts;
-import winnow.query.exec.function.SessionFunctions;
+import winnow.query.exec.function.Stability;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
 /** Which queries can be kept up to date by their new rows. */
 public final class KeptShapes {
-  private static final Set<String> CHANGING =
-      Identifiers.words(
-          """
-          now current_timestamp transaction_timestamp statement_timestamp localtimestamp current_date age
-          current_user session_user user current_role current_setting pg_backend_pid watermark arrival_time""");
 
   private KeptShapes() {}
 
@@ -98,8 +92,7 @@ public final class KeptShapes {
   }
 
   private static Stream<String> changingCalls(Expr expr) {
-    return expr instanceof Expr.Call call
-            && (CHANGING.contains(call.function()) || SessionFunctions.isVolatile(call.function()))
+    return expr instanceof Expr.Call call && Stability.of(call.function()) != Stability.IMMUTABLE
         ? Stream.of(call.function() + "(), which reads more than the row")
         : expr.operands().stream().flatMap(KeptShapes::changingCalls);
   }

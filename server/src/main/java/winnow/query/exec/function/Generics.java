@@ -2,6 +2,7 @@ package winnow.query.exec.function;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.LongColumn;
@@ -15,6 +16,34 @@ import winnow.query.plan.Expr;
 
 /** The functions that take arguments of any type. */
 final class Generics {
+  /** These and the forms that the {@link Compiler} computes itself. All are immutable. */
+  static final Set<String> NAMES =
+      Set.of(
+          "and",
+          "or",
+          "coalesce",
+          "nullif",
+          "= any",
+          ArraySearch.NAME,
+          "not",
+          "is null",
+          "is not null",
+          "is distinct from",
+          BitWords.WORD,
+          BitWords.BIT,
+          BitWords.COUNT,
+          "greatest",
+          "least",
+          "concat",
+          "concat_ws",
+          "format",
+          Constants.FIRST,
+          FarDates.AS_TIME,
+          Casts.EXACT,
+          ArrayCasts.CAST,
+          ArrayCasts.EXACT,
+          "single_row");
+
   private Generics() {}
 
   static Kernel kernelFor(Expr.Call call, CallContext context) {

@@ -2,6 +2,7 @@ package winnow.query.exec.function;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,35 +15,60 @@ import winnow.query.plan.Expr;
 
 /** The scalar functions and operators that have fixed signatures. */
 public final class Library {
-  private static final Library ALL = new Library();
+  private static final Library ALL = all();
 
-  private final Map<String, Map<Signature, Overload>> byName = new HashMap<>();
+  private final Map<String, Map<Signature, Overload>> byName;
+
+  /** That of the functions which are defined through this object. */
+  private final Stability stability;
 
   /** The scale of a numeric result is given the coerced arguments. */
-  private record Overload(Function<List<Expr>, Integer> scale, Kernel.Factory kernel) {}
+  private record Overload(
+      Function<List<Expr>, Integer> scale, Kernel.Factory kernel, Stability stability) {}
 
-  private Library() {
-    Comparisons.define(this);
-    Arithmetic.define(this);
-    DecimalArithmetic.define(this);
-    MathFunctions.define(this);
-    DecimalMath.define(this);
-    TextFunctions.define(this);
-    Substrings.define(this);
-    Splits.define(this);
-    ArrayFunctions.define(this);
-    Like.define(this);
-    Regexes.define(this);
-    TimeArithmetic.define(this);
-    TimeFunctions.define(this);
-    TimeFields.define(this);
-    ExactSeconds.define(this);
-    TimePictures.define(this);
-    NumberPictures.define(this);
-    SessionFunctions.define(this);
-    ArrivalTimes.define(this);
-    KeyShares.define(this);
-    CatalogArguments.define(this);
+  private Library(Map<String, Map<Signature, Overload>> byName, Stability stability) {
+    this.byName = byName;
+    this.stability = stability;
+  }
+
+  private static Library all() {
+    Library all = new Library(new HashMap<>(), Stability.UNSTABLE);
+    Library immutable = all.declaring(Stability.IMMUTABLE);
+    Comparisons.define(immutable);
+    Arithmetic.define(immutable);
+    DecimalArithmetic.define(immutable);
+    MathFunctions.define(immutable);
+    DecimalMath.define(immutable);
+    TextFunctions.define(immutable);
+    Substrings.define(immutable);
+    Splits.define(immutable);
+    ArrayFunctions.define(immutable);
+    Like.define(immutable);
+    Regexes.define(immutable);
+    TimeArithmetic.define(immutable);
+    TimeFunctions.define(immutable);
+    TimeFields.define(immutable);
+    ExactSeconds.define(immutable);
+    TimePictures.define(immutable);
+    NumberPictures.define(immutable);
+    KeyShares.define(immutable);
+    SessionFunctions.define(all);
+    ArrivalTimes.define(all);
+    CatalogArguments.define(all);
+    return all;
+  }
+
+  /** The same library, for defining functions of another stability. */
+  Library declaring(Stability other) {
+    return new Library(byName, other);
+  }
+
+  /** That of its least stable overload. */
+  static Stability stabilityOf(String name) {
+    return ALL.byName.getOrDefault(name, Map.of()).values().stream()
+        .map(Overload::stability)
+        .max(Comparator.naturalOrder())
+        .orElse(Stability.UNSTABLE);
   }
 
   static boolean isOperator(String name) {
@@ -55,7 +81,7 @@ public final class Library {
     for (String name : parsed.name().split(" / ")) {
       byName
           .computeIfAbsent(name, _ -> new LinkedHashMap<>())
-          .put(parsed, new Overload(scale, kernel));
+          .put(parsed, new Overload(scale, kernel, stability));
     }
   }
 

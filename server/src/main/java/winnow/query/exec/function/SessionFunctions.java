@@ -41,7 +41,8 @@ public final class SessionFunctions {
   }
 
   static void define(Library library) {
-    library.strict("watermark() int8", row -> row.context().bindings().watermark());
+    Library snapshot = library.declaring(Stability.SNAPSHOT);
+    snapshot.strict("watermark() int8", row -> row.context().bindings().watermark());
     library.strict(
         "now / current_timestamp / transaction_timestamp() timestamptz",
         row -> row.context().bindings().nowMicros());
@@ -51,7 +52,7 @@ public final class SessionFunctions {
         "clock_timestamp() timestamptz",
         _ -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     library.strict("localtimestamp() timestamp", row -> localNow(row.context()));
-    library.strict("current_date() date", row -> today(row.context()));
+    snapshot.strict("current_date() date", row -> today(row.context()));
     library.strict(
         "current_user / session_user / user / current_role() text",
         row -> setting(row, "current_user", false));

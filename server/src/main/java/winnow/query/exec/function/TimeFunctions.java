@@ -76,9 +76,11 @@ final class TimeFunctions {
       library.strict(
           "age(%s,%<s) interval".formatted(kind),
           row -> age(local(row, 0, kind), local(row, 1, kind)));
-      library.strict(
-          "age(%s) interval".formatted(kind),
-          row -> age(SessionFunctions.today(row.context()) * DAY, local(row, 0, kind)));
+      library
+          .declaring(Stability.SNAPSHOT)
+          .strict(
+              "age(%s) interval".formatted(kind),
+              row -> age(SessionFunctions.today(row.context()) * DAY, local(row, 0, kind)));
       library.kernel(
           "isfinite(%s) bool".formatted(kind),
           Kernel.unary(time -> Times.isInfinite(time) ? 0 : 1));
