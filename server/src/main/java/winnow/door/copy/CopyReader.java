@@ -157,7 +157,7 @@ public final class CopyReader implements Batches {
       start = mark;
     }
     RowScanner scanner = new RowScanner(options);
-    LineSplitter lines = new LineSplitter(options, scanner, target.names(), 1);
+    LineSplitter lines = new LineSplitter(options, scanner, target, 1);
     if (options.header() == CopyOptions.Header.NONE || start == end) {
       return lines;
     }
@@ -171,7 +171,7 @@ public final class CopyReader implements Batches {
       Table table = target.table();
       requirePlainNames(names, table);
       target = target.withColumns(names.stream().map(n -> columnFor(table, n)).toList());
-      return new LineSplitter(options, scanner, target.names(), lines.line());
+      return new LineSplitter(options, scanner, target, lines.line());
     }
     if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {
       String message = "the header line names " + names + ", expected " + target.names();

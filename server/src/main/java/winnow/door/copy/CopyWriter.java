@@ -2,6 +2,7 @@ package winnow.door.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -115,9 +116,17 @@ public final class CopyWriter implements RowFormat {
     }
   }
 
-  /** Whether a line could be taken for the header, or between tabs for several rows. */
+  /**
+   * Whether a line could be taken for the header in any order, or between tabs for several rows.
+   */
   private boolean mayBeMistaken(byte[] bytes, int from, int to) {
     if (Arrays.equals(bytes, from, to, headerLine, 0, headerLine.length)) {
+      return true;
+    }
+    if (to - from == headerLine.length
+        && Splitter.on((char) options.delimiter())
+            .splitToList(new String(bytes, from, to - from - 1, UTF_8))
+            .containsAll(names)) {
       return true;
     }
     return options.quoting() == CopyOptions.Quoting.UNSTATED

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import java.util.regex.Pattern;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
 
 /**
@@ -17,7 +19,7 @@ public final class Doubts {
       Pattern.compile("-?\\d(?:[.,]\\d{1,6})?E\\+(?:1[1-9]|[2-9]\\d)");
   private static final Pattern LARGE_DOUBLE =
       Pattern.compile(
-          "-?(?:\\d(?:\\.\\d{1,17})?[eE]\\+|\\d\\.\\d{1,17}E)(?:1[1-9]|[2-9]\\d)|-?\\d{16,40}\\.0");
+          "-?(?:\\d(?:\\.\\d{1,17})?[eE]\\+|\\d\\.\\d{1,17}[eE])(?:1[1-9]|[2-9]\\d)|-?\\d{16,40}\\.0");
   private static final int MAX_WORD_BYTES = 16;
   private static final char END_OF_DOS_FILE = 0x1a;
 
@@ -42,7 +44,10 @@ public final class Doubts {
       return first > ' ';
     }
     if (first <= '9') {
-      return bytes[to - 3] != '+' && bytes[to - 3] != 'E' && bytes[to - 2] != '.';
+      boolean exponent =
+          bytes[to - 3] == '+'
+              || ((bytes[to - 3] | ' ') == 'e' && bytes[from + (first == '-' ? 2 : 1)] == '.');
+      return !exponent && bytes[to - 2] != '.';
     }
     int lower = first | ' ';
     int second = bytes[from + 1] | ' ';
@@ -64,16 +69,25 @@ public final class Doubts {
   }
 
   /** A spreadsheet shows, and saves, numbers of 12 digits or more as 1.23457E+15. */
-  public static boolean isShortened(String value) {
+  private static boolean isShortened(String value) {
     return value.length() > 3
         && value.charAt(value.length() - 3) == '+'
         && SHORTENED.matcher(value).matches();
   }
 
+  public static void refuseIfShortened(String value) {
+    if (isShortened(value)) {
+      throw new WinnowException(
+          SqlState.BAD_FILE,
+          "\"" + value + "\" looks like a number that a spreadsheet has shortened",
+          "Its digits are lost. Save the column as text.");
+    }
+  }
+
   /** Programs print a long id that has been a double as 5.6012603e+18 or 9007199254740992.0. */
-  public static boolean isLargeDouble(String value) {
+  static boolean isLargeDouble(String value) {
     return value.length() > 3
-        && ("+E".indexOf(value.charAt(value.length() - 3)) >= 0 || value.endsWith(".0"))
+        && ("+Ee".indexOf(value.charAt(value.length() - 3)) >= 0 || value.endsWith(".0"))
         && LARGE_DOUBLE.matcher(value).matches();
   }
 

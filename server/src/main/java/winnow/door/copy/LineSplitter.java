@@ -2,6 +2,7 @@ package winnow.door.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -18,7 +19,10 @@ final class LineSplitter implements RowSplitter {
   private static final int OUT_OF_MARKS = -2;
   private static final int INCOMPLETE = -1;
 
+  private record KeyColumn(int place, KeyCheck check) {}
+
   private final List<String> columns;
+  private final List<KeyColumn> keys = new ArrayList<>();
   private final boolean csv;
   private final byte delimiter;
   private final byte quote;
@@ -41,10 +45,10 @@ final class LineSplitter implements RowSplitter {
   private long line;
   private boolean ended;
 
-  LineSplitter(CopyOptions options, RowScanner scanner, List<String> columns, long firstLine) {
+  LineSplitter(CopyOptions options, RowScanner scanner, Target target, long firstLine) {
     this.scanner = scanner;
     quoting = options.quoting();
-    this.columns = columns;
+    columns = target.names();
     csv = options.format() == CopyOptions.Format.CSV;
     delimiter = options.delimiter();
     quote = options.quote();
@@ -62,6 +66,12 @@ final class LineSplitter implements RowSplitter {
     hasHeader = options.header() != CopyOptions.Header.NONE;
     mayBeJoined = csv && quoting != Quoting.ANYWHERE;
     line = firstLine;
+    for (int place = 0; place < target.width(); place++) {
+      KeyCheck check = target.keyCheck(target.position(place));
+      if (check != null) {
+        keys.add(new KeyColumn(place, check));
+      }
+    }
   }
 
   @Override
@@ -94,6 +104,8 @@ final class LineSplitter implements RowSplitter {
         if (next == INCOMPLETE) {
           break;
         }
+      } else if (!keys.isEmpty()) {
+        requireKeysOfPlainRow(bytes, at, cells);
       }
       at = next;
     }
@@ -130,6 +142,23 @@ final class LineSplitter implements RowSplitter {
       cells.ascii &= marks.find(bytes, from, to);
     }
     return next;
+  }
+
+  private void requireKeysOfPlainRow(byte[] bytes, int rowStart, Cells cells) {
+    // An error is reported for the current line, and the row has been counted already.
+    line--;
+    for (KeyColumn key : keys) {
+      long span = cells.columns[key.place][cells.rows - 1];
+      if (span != Spans.NULL) {
+        int from = Spans.from(span);
+        key.check.require(
+            bytes,
+            from,
+            Spans.to(span),
+            KeyCheck.Written.inCsv(from > rowStart && bytes[from - 1] != delimiter));
+      }
+    }
+    line++;
   }
 
   /** For a row without quotes or escapes. */
@@ -258,9 +287,7 @@ final class LineSplitter implements RowSplitter {
   private boolean isPassedOver(byte[] bytes, int from) {
     int length = scanner.end() - from;
     if (quoting != Quoting.ANYWHERE) {
-      return columns.size() > 1
-          && scanner.values() == 1
-          && new String(bytes, from, length, UTF_8).isBlank();
+      return columns.size() > 1 && scanner.isBlank(bytes);
     }
     boolean passed =
         ended ? length == 0 : length == 2 && bytes[from] == '\\' && bytes[from + 1] == '.';
@@ -272,11 +299,14 @@ final class LineSplitter implements RowSplitter {
     if (ended || scanner.values() != columns.size()) {
       throw malformed(bytes, from, scanner.end());
     }
-    for (int value = 0; quoting == Quoting.UNSTATED && value < columns.size(); value++) {
-      if (Doubts.isNullMark(bytes, scanner.start(value), scanner.end(value))
-          && !scanner.isNull(bytes, value)) {
-        throw scanner.twoReadings(bytes, value, "could be NULL or text");
-      }
+    scanner.requireClearNulls(bytes);
+    for (KeyColumn key : keys) {
+      int quotes = scanner.isQuoted(key.place) ? 1 : 0;
+      key.check.require(
+          bytes,
+          scanner.start(key.place) + quotes,
+          scanner.end(key.place) - quotes,
+          KeyCheck.Written.inCsv(quotes > 0));
     }
   }
 

@@ -116,6 +116,20 @@ public final class RowScanner {
     return isNullText(bytes, starts[value], ends[value]);
   }
 
+  /** Whether the row is one value of only blanks, or none. */
+  public boolean isBlank(byte[] bytes) {
+    return values == 1 && new String(bytes, starts[0], ends[0] - starts[0], UTF_8).isBlank();
+  }
+
+  /** Throws if a value, not yet decoded, is NULL only under a quoting that nobody has stated. */
+  public void requireClearNulls(byte[] bytes) {
+    for (int value = 0; quoting == Quoting.UNSTATED && value < values; value++) {
+      if (Doubts.isNullMark(bytes, starts[value], ends[value]) && !isNull(bytes, value)) {
+        throw twoReadings(bytes, value, "could be NULL or text");
+      }
+    }
+  }
+
   boolean isNullText(byte[] bytes, int from, int to) {
     return to - from == nullText.length
         && Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
@@ -296,7 +310,7 @@ public final class RowScanner {
         && count(bytes, lastStart, end, delimiter) == values - 1;
   }
 
-  WinnowException twoReadings(byte[] bytes, int value, String doubt) {
+  private WinnowException twoReadings(byte[] bytes, int value, String doubt) {
     return new WinnowException(
         SqlState.BAD_FILE,
         "the value " + Bytes.quoted(bytes, starts[value], ends[value]) + " " + doubt,

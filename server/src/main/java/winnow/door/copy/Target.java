@@ -25,6 +25,12 @@ import winnow.cluster.ledger.catalog.ClosedPeriod;
 public final class Target {
   public static final int MAX_ROW_BYTES = 8 << 20;
 
+  private enum Keys {
+    AS_IN_SQL,
+    NUMBERS,
+    IDENTIFIERS
+  }
+
   private final String verb;
   private final Table table;
   private final int[] positions;
@@ -32,6 +38,7 @@ public final class Target {
   private final long overheadBytes;
   private final boolean saved;
   private final boolean rounds;
+  private final Keys keys;
   private final ClosedPeriod closed;
 
   /**
@@ -41,7 +48,7 @@ public final class Target {
    * @param names none for all the table's columns
    */
   public Target(String verb, Table table, List<String> names) {
-    this(verb, table, names, false, true, ClosedPeriod.NONE);
+    this(verb, table, names, false, true, Keys.AS_IN_SQL, ClosedPeriod.NONE);
   }
 
   private Target(
@@ -50,7 +57,9 @@ public final class Target {
       List<String> names,
       boolean saved,
       boolean rounds,
+      Keys keys,
       ClosedPeriod closed) {
+    this.keys = keys;
     this.closed = closed;
     this.rounds = rounds;
     this.saved = saved;
@@ -96,12 +105,14 @@ public final class Target {
   }
 
   Target withColumns(List<String> names) {
-    return new Target(verb, table, names, saved, rounds, closed);
+    return new Target(verb, table, names, saved, rounds, keys, closed);
   }
 
   /** Refuses the rows of a closed period early, while their lines are known. */
   public Target refusing(ClosedPeriod period) {
-    return period.equals(closed) ? this : new Target(verb, table, names(), saved, rounds, period);
+    return period.equals(closed)
+        ? this
+        : new Target(verb, table, names(), saved, rounds, keys, period);
   }
 
   /** The {@link ClosedPeriod#bound} that it knows of. */
@@ -111,12 +122,33 @@ public final class Target {
 
   /** For a backup's rows. They have been stored once, so no limit on input may keep them out. */
   public Target forSavedRows() {
-    return new Target(verb, table, names(), true, rounds, ClosedPeriod.NONE);
+    return new Target(verb, table, names(), true, rounds, keys, ClosedPeriod.NONE);
   }
 
   /** Says whether text with more digits than its column may be rounded, as it is in COPY. */
   public Target rounding(boolean allowed) {
-    return allowed == rounds ? this : new Target(verb, table, names(), saved, allowed, closed);
+    return allowed == rounds
+        ? this
+        : new Target(verb, table, names(), saved, allowed, keys, closed);
+  }
+
+  /** For rows whose keys must pass a {@link KeyCheck}. */
+  public Target checkingKeys(boolean keysAreNumbers) {
+    return new Target(
+        verb,
+        table,
+        names(),
+        saved,
+        rounds,
+        keysAreNumbers ? Keys.NUMBERS : Keys.IDENTIFIERS,
+        closed);
+  }
+
+  /** That of the column at this position in the table, if it has one. */
+  public @Nullable KeyCheck keyCheck(int position) {
+    return inKey[position] && keys != Keys.AS_IN_SQL
+        ? new KeyCheck(table.fields().get(position).type(), keys == Keys.NUMBERS)
+        : null;
   }
 
   boolean isForSavedRows() {

@@ -56,7 +56,7 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         yield FieldRows.ofJson(exchange.body(), mapping, target, zone, memory);
       }
       case "text/csv", "text/tab-separated-values" -> {
-        if (!Set.of("round").containsAll(mappingOptions.keySet())) {
+        if (!Set.of("round", "keys_are_numbers").containsAll(mappingOptions.keySet())) {
           throw Exchange.badRequest(
               "map, where, unknown_fields, epoch and decimal_strings are for JSON rows. For CSV, winnow load has them");
         }
@@ -66,8 +66,7 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         options.putIfAbsent("header", List.of("names"));
         options.putIfAbsent("delimiter", List.of(type.equals("text/csv") ? "," : "\t"));
         CopyOptions checked = CopyOptions.of(options);
-        yield new CopyReader(
-            exchange.body(), target.rounding(mapping.round()), checked, zone, memory);
+        yield new CopyReader(exchange.body(), mapping.applyTo(target), checked, zone, memory);
       }
       default ->
           throw new WinnowException(

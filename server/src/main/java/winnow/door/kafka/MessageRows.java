@@ -55,18 +55,22 @@ final class MessageRows {
 
   Batches read(List<KafkaMessage> messages, Target target, ZoneId zone) {
     if (plainCsv) {
-      return new CopyReader(
-          lines(messages)::read, target.rounding(mapping.round()), csv, zone, memory);
+      return new CopyReader(lines(messages)::read, mapping.applyTo(target), csv, zone, memory);
     }
     if (decoding == null || !decoding.table.equals(target.table())) {
       FieldNode root = FieldNode.root(mapping, target.table());
+      // A column that was added later must break no producer, but one that was renamed has lost its
+      // field.
+      if (subscription.columns().stream().allMatch(name -> target.table().indexOf(name) >= 0)) {
+        root.expected().keepOnly(subscription.columns()::contains);
+      }
       decoding =
           new Decoding(
               target.table(), root, subscription.format().decoder(root, subscription.columns()));
     }
     return new FieldRows(
         new MessageFields(messages, decoding.decoder, decoding.root, decoding.table),
-        mapping,
+        decoding.root,
         target,
         zone);
   }

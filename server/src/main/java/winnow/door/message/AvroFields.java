@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
@@ -32,12 +34,21 @@ public final class AvroFields implements MessageDecoder {
     void read(Decoder in, FieldValues into) throws IOException;
   }
 
+  private final Function<String, LongUnaryOperator> calendar;
   private final Step row;
   private final byte[] shortValue = new byte[256];
   private @Nullable BinaryDecoder decoder;
   private int skippedValues;
 
   public AvroFields(Schema schema, FieldNode root) {
+    this(schema, root, _ -> LongUnaryOperator.identity());
+  }
+
+  /**
+   * For a logical type, {@code calendar} turns the writer's counts into those of SQL's calendar.
+   */
+  public AvroFields(Schema schema, FieldNode root, Function<String, LongUnaryOperator> calendar) {
+    this.calendar = calendar;
     Mapping.require(
         branches(schema).anyMatch(each -> each.getType() == Schema.Type.RECORD),
         "the Avro schema is of " + schema.getType().getName() + ", and a row is a record");
@@ -116,11 +127,28 @@ public final class AvroFields implements MessageDecoder {
   }
 
   private Step step(Schema schema, FieldNode field) {
-    Schema.Type type = schema.getType();
-    if (!field.isWanted() && type != Schema.Type.UNION && type != Schema.Type.NULL) {
-      return skipping(schema, field);
-    }
-    return switch (type) {
+    Step decoding = decoding(schema, field);
+    return switch (schema.getType()) {
+      case NULL, UNION, RECORD, MAP, ARRAY -> decoding;
+      default -> field.isWanted() ? decoding : skippingPlain(schema, field, decoding);
+    };
+  }
+
+  /** A time is never decoded, since it could be out of range, and is no total. */
+  private Step skippingPlain(Schema schema, FieldNode field, Step decoding) {
+    boolean isTime = WholeType.named(typeName(schema)) != null;
+    return (in, into) -> {
+      if (into.wants(field) && !isTime) {
+        decoding.read(in, into);
+      } else {
+        skip(schema, in, 0);
+        into.end(field, Held.TEXT);
+      }
+    };
+  }
+
+  private Step decoding(Schema schema, FieldNode field) {
+    return switch (schema.getType()) {
       case NULL -> (_, into) -> into.putNull(field);
       case UNION -> {
         Step[] branches = branches(schema).map(each -> step(each, field)).toArray(Step[]::new);
@@ -151,15 +179,10 @@ public final class AvroFields implements MessageDecoder {
     };
   }
 
-  /** A field that was renamed goes on feeding its column, if it has its old name as an alias. */
+  /** A field that was renamed also serves its old name, if it has that as an alias. */
   private static FieldNode node(Schema record, Schema.Field field, FieldNode object) {
-    return Stream.concat(
-            Stream.of(field.name()),
-            field.aliases().stream().filter(alias -> record.getField(alias) == null))
-        .map(object::child)
-        .filter(FieldNode::isWanted)
-        .findFirst()
-        .orElseGet(() -> object.child(field.name()));
+    return object.child(
+        field.name(), field.aliases().stream().filter(alias -> record.getField(alias) == null));
   }
 
   private Step map(Schema values, FieldNode object) {
@@ -175,13 +198,17 @@ public final class AvroFields implements MessageDecoder {
   }
 
   /** Debezium says by a name of its own what Avro says by a logical type. */
-  private static Step whole(Schema schema, FieldNode field) {
+  private static String typeName(Schema schema) {
     String logical = schema.getProp("logicalType");
-    WholeType type =
-        WholeType.named(logical != null ? logical : String.valueOf(schema.getProp("connect.name")));
+    return logical != null ? logical : String.valueOf(schema.getProp("connect.name"));
+  }
+
+  private Step whole(Schema schema, FieldNode field) {
+    WholeType type = WholeType.named(typeName(schema));
+    LongUnaryOperator recounted = calendar.apply(typeName(schema));
     return type == null
         ? (in, into) -> into.putLong(field, in.readLong())
-        : (in, into) -> type.put(in.readLong(), field, into);
+        : (in, into) -> type.put(recounted.applyAsLong(in.readLong()), field, into);
   }
 
   /** The only record that is one value is Debezium's decimal with a scale of its own. */
@@ -208,6 +235,8 @@ public final class AvroFields implements MessageDecoder {
       int length = fixed < 0 ? length(in) : fixed;
       if (scale < 0) {
         into.put(field, take(in, length), 0, length, held);
+      } else if (length == 0 && field.takesValue()) {
+        throw misfit("the decimal " + field.path + " has no digits");
       } else {
         into.putDecimal(field, take(in, length), length, scale);
       }

@@ -28,6 +28,9 @@ final class ConnectSchema {
   private String fieldName = "";
   private @Nullable Integer scale;
 
+  /** Of a map's values. */
+  private @Nullable ConnectSchema values;
+
   /** In the outermost schema, the fields at all depths. */
   private int fieldsRead;
 
@@ -47,6 +50,7 @@ final class ConnectSchema {
         case "field" -> fieldName = json.getText();
         case "parameters" -> readScale(json);
         case "fields" -> readFields(json, outermost);
+        case "values" -> values = readInner(json, outermost);
         default -> {}
       }
       json.skipChildren();
@@ -67,13 +71,8 @@ final class ConnectSchema {
     if (json.isExpectedStartArrayToken()) {
       fields = new HashMap<>();
       while (json.nextToken() != JsonToken.END_ARRAY) {
-        if (++outermost.fieldsRead > MAX_FIELDS) {
-          throw new WinnowException(
-              SqlState.LIMIT_EXCEEDED, "the row's schema has over " + MAX_FIELDS + " fields");
-        }
-        if (json.isExpectedStartObjectToken()) {
-          ConnectSchema field = new ConnectSchema();
-          field.readProperties(json, outermost);
+        ConnectSchema field = readInner(json, outermost);
+        if (field != null) {
           fields.put(field.fieldName, field);
         }
         json.skipChildren();
@@ -81,8 +80,22 @@ final class ConnectSchema {
     }
   }
 
+  private static @Nullable ConnectSchema readInner(JsonParser json, ConnectSchema outermost)
+      throws IOException {
+    if (++outermost.fieldsRead > MAX_FIELDS) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED, "the row's schema has over " + MAX_FIELDS + " fields");
+    }
+    if (!json.isExpectedStartObjectToken()) {
+      return null;
+    }
+    ConnectSchema inner = new ConnectSchema();
+    inner.readProperties(json, outermost);
+    return inner;
+  }
+
   @Nullable ConnectSchema field(String named) {
-    return fields.get(named);
+    return values != null ? values : fields.get(named);
   }
 
   /**

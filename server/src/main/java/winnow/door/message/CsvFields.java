@@ -26,22 +26,14 @@ public final class CsvFields implements MessageDecoder, FieldReader {
   public FieldReader open(byte[] message, int from) {
     // Quotes are undone in place, and a rejected message is kept as it came.
     text = message.clone();
-    at =
-        from
-            + (Doubts.beginsWithByteOrderMark(text, from, text.length)
-                ? Doubts.BYTE_ORDER_MARK_BYTES
-                : 0);
+    at = from;
     nextLine = 1;
     return this;
   }
 
   @Override
   public boolean next(FieldValues into) {
-    for (; at < text.length && (text[at] == '\n' || text[at] == '\r'); at++) {
-      nextLine += text[at] == '\n' ? 1 : 0;
-    }
-    line = nextLine;
-    if (at >= text.length || !scanner.scan(text, at, text.length, true)) {
+    if (!scanRow()) {
       return false;
     }
     if (scanner.values() != fields.size()) {
@@ -49,6 +41,7 @@ public final class CsvFields implements MessageDecoder, FieldReader {
           SqlState.BAD_FILE,
           "the line has " + scanner.values() + " values, and not " + fields.size());
     }
+    scanner.requireClearNulls(text);
     for (int value = 0; value < fields.size(); value++) {
       if (scanner.isNull(text, value)) {
         into.putNull(fields.get(value));
@@ -59,12 +52,31 @@ public final class CsvFields implements MessageDecoder, FieldReader {
             text,
             scanner.start(value),
             scanner.end(value),
-            FieldValues.Held.TEXT);
+            scanner.isQuoted(value) ? FieldValues.Held.TEXT : FieldValues.Held.BARE);
       }
     }
-    nextLine += scanner.lines();
-    at = scanner.next();
     return true;
+  }
+
+  /** Passes over blank lines, and the byte order marks of files that were joined. */
+  private boolean scanRow() {
+    while (at < text.length) {
+      line = nextLine;
+      if (Doubts.beginsWithByteOrderMark(text, at, text.length)) {
+        at += Doubts.BYTE_ORDER_MARK_BYTES;
+        continue;
+      }
+      if (!scanner.scan(text, at, text.length, true)) {
+        return false;
+      }
+      boolean blank = fields.size() > 1 ? scanner.isBlank(text) : scanner.end() == at;
+      nextLine += scanner.lines();
+      at = scanner.next();
+      if (!blank) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

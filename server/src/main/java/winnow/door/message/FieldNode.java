@@ -1,15 +1,16 @@
 package winnow.door.message;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.primitives.Ints;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -27,13 +28,20 @@ public final class FieldNode {
   final Mapping mapping;
   int[] slots = {};
 
-  /** Its place among the {@linkplain Mapping#fields fields that the mapping names}, or -1. */
-  int place = -1;
+  /** Its places among the {@linkplain Mapping#fields fields that the mapping names}. */
+  int[] places = {};
 
-  /** The bit of the condition that tests this field, or 0, and the values that meet it. */
+  /** A bit for the place of each condition that tests it. */
   long condition;
 
-  List<byte[]> wanted = List.of();
+  /**
+   * How far inside the {@linkplain #isRest rest} it lies, or 0 if it does not, or is a part of one
+   * value.
+   */
+  int depthInRest;
+
+  /** Whether a column has its name, even one that the map feeds from another field. */
+  boolean namesColumn;
 
   /** Whether no column takes it, and the mapping does not skip such fields. */
   boolean unknown;
@@ -48,9 +56,21 @@ public final class FieldNode {
   /** In the root, the fields that lie outside the message's value. */
   final Map<FieldPath, FieldNode> outside = new LinkedHashMap<>();
 
-  private ToIntFunction<String> slotByName = _ -> -1;
+  /** In the root, what the rows so far have shown, by slot. */
+  final Map<Integer, QuotedNumbers> quotedNumbers = new HashMap<>();
 
-  private FieldNode(String path, Mapping mapping) {
+  private final ExpectedColumns expected;
+  private ToIntFunction<String> slotByName = _ -> -1;
+  private Set<Integer> mappedSlots = Set.of();
+
+  /** Without a table, asking for a name makes a column of it. */
+  private boolean hasTable;
+
+  /** For a field that has several names, the node of each. */
+  private List<FieldNode> byEachName = List.of();
+
+  private FieldNode(String path, Mapping mapping, ExpectedColumns expected) {
+    this.expected = expected;
     this.path = path;
     this.mapping = mapping;
   }
@@ -59,17 +79,28 @@ public final class FieldNode {
   public static FieldNode root(Mapping mapping, Table table) {
     ColumnNames names = new ColumnNames(table);
     boolean strict = mapping.unknownFields() == Mapping.UnknownFields.REJECT;
-    return root(
-        mapping,
-        name -> {
-          int column = table.indexOf(CopyReader.columnFor(table, name));
-          return column >= 0 || strict ? column : names.find(name);
-        });
+    FieldNode root =
+        root(
+            mapping,
+            name -> {
+              int column = table.indexOf(CopyReader.columnFor(table, name));
+              return column >= 0 || strict ? column : names.find(name);
+            });
+    FieldNode rest = root.at(mapping.rest());
+    rest.hasTable = true;
+    for (int slot = 0; slot < table.fields().size(); slot++) {
+      if (!rest.mappedSlots.contains(slot)) {
+        root.expected.add(slot, table.fields().get(slot).name());
+      }
+    }
+    return root;
   }
 
   /** The node of a whole row. {@code slotOf} gives the slot of a column's name, or -1. */
   public static FieldNode root(Mapping mapping, ToIntFunction<String> slotOf) {
-    FieldNode root = new FieldNode("", mapping);
+    FieldNode root = new FieldNode("", mapping, new ExpectedColumns(mapping));
+    FieldNode rest = root.add(new FieldPath(mapping.rest(), false));
+    rest.isRest = true;
     Set<Integer> mapped = new HashSet<>();
     mapping
         .columns()
@@ -86,32 +117,24 @@ public final class FieldNode {
               FieldNode node = root.add(field);
               node.slots = Ints.concat(node.slots, new int[] {slot});
             });
-    FieldNode rest = root.add(new FieldPath(mapping.rest(), false));
-    long bit = 1;
-    for (Map.Entry<FieldPath, List<String>> test : mapping.where().entrySet()) {
-      FieldNode node = root.add(test.getKey());
-      node.condition = bit;
-      node.wanted = test.getValue().stream().map(value -> value.getBytes(UTF_8)).toList();
-      bit <<= 1;
-    }
+
     int place = 0;
     for (FieldPath field : mapping.fields()) {
-      root.add(field).place = place++;
+      FieldNode node = root.add(field);
+      node.condition = place < mapping.where().size() ? 1L << place : 0;
+      node.places = new int[] {place++};
     }
     rest.isObject = true;
-    rest.isRest = true;
-    rest.slotByName =
-        name -> {
-          int slot = slotOf.applyAsInt(name);
-          return mapped.contains(slot) ? -1 : slot;
-        };
+    rest.slotByName = slotOf;
+    rest.mappedSlots = mapped;
     rest.children.forEach(rest::matchByName);
     return root;
   }
 
   private FieldNode add(FieldPath field) {
     if (field.outside()) {
-      return outside.computeIfAbsent(field, _ -> new FieldNode(field.toString(), mapping));
+      return outside.computeIfAbsent(
+          field, _ -> new FieldNode(field.toString(), mapping, expected));
     }
     FieldNode node = this;
     for (String name : field.names()) {
@@ -122,12 +145,15 @@ public final class FieldNode {
   }
 
   private FieldNode inner(String name) {
-    return new FieldNode(path.isEmpty() ? name : path + "." + name, mapping);
+    FieldNode child = new FieldNode(path.isEmpty() ? name : path + "." + name, mapping, expected);
+    child.depthInRest = isRest || (depthInRest > 0 && slots.length == 0) ? depthInRest + 1 : 0;
+    return child;
   }
 
   private void matchByName(String name, FieldNode child) {
     int slot = slotByName.applyAsInt(name);
-    if (slot >= 0) {
+    child.namesColumn = slot >= 0;
+    if (slot >= 0 && !mappedSlots.contains(slot)) {
       child.slots = Ints.concat(child.slots, new int[] {slot});
       child.unknown = false;
     }
@@ -136,13 +162,60 @@ public final class FieldNode {
   public FieldNode child(String name) {
     FieldNode child = children.get(name);
     if (child == null) {
-      child = unwanted(name);
+      child =
+          byEachName.isEmpty()
+              ? unwanted(name)
+              : joined(byEachName.stream().map(each -> each.child(name)).toList());
       matchByName(name, child);
       if (children.size() < MAX_SPELLINGS && name.length() <= MAX_SPELLING_LENGTH) {
         children.put(name, child);
       }
     }
     return child;
+  }
+
+  /** A field that also goes by former names, and so serves whatever wants any of them. */
+  FieldNode child(String name, Stream<String> aliases) {
+    return joined(
+        Stream.concat(
+                Stream.of(name),
+                aliases.filter(
+                    alias -> hasTable || children.containsKey(alias) || !child(name).isWanted()))
+            .map(this::child)
+            .toList());
+  }
+
+  private static FieldNode joined(List<FieldNode> named) {
+    List<FieldNode> wanted = named.stream().filter(FieldNode::isWanted).toList();
+    FieldNode first = (wanted.isEmpty() ? named : wanted).getFirst();
+    if (wanted.size() < 2) {
+      return first;
+    }
+    FieldNode all = new FieldNode(first.path, first.mapping, first.expected);
+    all.byEachName = wanted;
+    all.slots = union(wanted, each -> each.slots);
+    all.places = union(wanted, each -> each.places);
+    for (FieldNode each : wanted) {
+      all.condition |= each.condition;
+      all.isObject |= each.isObject;
+      all.isRest |= each.isRest;
+      List.copyOf(each.children.keySet()).forEach(all::child);
+    }
+    return all;
+  }
+
+  private static int[] union(List<FieldNode> nodes, Function<FieldNode, int[]> numbers) {
+    return nodes.stream().map(numbers).flatMapToInt(Arrays::stream).distinct().toArray();
+  }
+
+  /** Those of the whole tree. */
+  public ExpectedColumns expected() {
+    return expected;
+  }
+
+  /** In the root: throws if a number in the rows since the last call could be Base64. */
+  public void requireKnownNumbers() {
+    QuotedNumbers.requireKnown(quotedNumbers.values());
   }
 
   /** The field that these names lead to. */
@@ -168,16 +241,20 @@ public final class FieldNode {
 
   /** For an object that is also one value, as an amount with its currency is. */
   FieldNode withoutInside() {
-    FieldNode value = new FieldNode(path, mapping);
+    FieldNode value = new FieldNode(path, mapping, expected);
     value.slots = slots;
-    value.place = place;
+    value.places = places;
     value.condition = condition;
-    value.wanted = wanted;
+
     return value;
   }
 
   public List<Integer> slots() {
     return Ints.asList(slots);
+  }
+
+  public boolean isTested() {
+    return condition != 0;
   }
 
   /** Whether its own value is needed. */

@@ -18,6 +18,7 @@ import winnow.base.value.ValueErrors;
 import winnow.base.value.ValueReader;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.ClientMemory;
+import winnow.door.copy.KeyCheck;
 import winnow.door.copy.OpenRows;
 import winnow.door.copy.SourceStream;
 import winnow.door.copy.Target;
@@ -30,25 +31,28 @@ public final class FieldRows implements Batches {
   private static final int HEAP_PER_INPUT_BYTE = 5;
 
   private final FieldReader source;
+  private final FieldNode root;
   private final Target target;
   private final @Nullable Epoch epoch;
   private final FieldValues values;
   private final ValueReader[] readers;
   private final Kind[] kinds;
-  private final boolean[] inKey;
+  private final @Nullable KeyCheck[] keyChecks;
   private @Nullable PaidStream body;
   private long[] lines = new long[16];
   private long leftOut;
 
   /** The source's slots are the positions of the table's columns. */
-  public FieldRows(FieldReader source, Mapping mapping, Target target, ZoneId zone) {
+  public FieldRows(FieldReader source, FieldNode root, Target target, ZoneId zone) {
     this.source = source;
-    this.target = target.rounding(mapping.round());
-    epoch = mapping.epoch();
-    values = new FieldValues(mapping);
+    this.root = root;
+    this.target = root.mapping.applyTo(target);
+    epoch = root.mapping.epoch();
+    values = new FieldValues(root);
+    root.quotedNumbers.values().forEach(QuotedNumbers::forgetDoubt);
     kinds = target.table().types().stream().map(Type::kind).toArray(Kind[]::new);
-    inKey = new boolean[kinds.length];
-    target.table().key().forEach(position -> inKey[position] = true);
+    keyChecks = new KeyCheck[kinds.length];
+    Arrays.setAll(keyChecks, this.target::keyCheck);
     readers = new ValueReader[kinds.length];
     Arrays.setAll(readers, position -> this.target.reader(position, false, zone));
   }
@@ -59,7 +63,7 @@ public final class FieldRows implements Batches {
     mapping.requireOnlyValues();
     FieldNode root = FieldNode.root(mapping, target.table());
     PaidStream body = new PaidStream(stream, memory.statements().claim(UNCOUNTED_BYTES));
-    FieldRows rows = new FieldRows(JsonFields.of(body, root, false), mapping, target, zone);
+    FieldRows rows = new FieldRows(JsonFields.of(body, root, false), root, target, zone);
     rows.body = body;
     return rows;
   }
@@ -82,6 +86,7 @@ public final class FieldRows implements Batches {
     if (open.rows == 0) {
       return null;
     }
+    root.requireKnownNumbers();
     Batch rows = open.batch();
     target.check(rows, 0, row -> lines[row]);
     return rows;
@@ -97,9 +102,7 @@ public final class FieldRows implements Batches {
       if (found) {
         values.requireFields();
       }
-      if (found && values.isKept()) {
-        values.requireRestIsObject();
-      }
+
       return found;
     } catch (WinnowException failure) {
       throw failure.state().equals(SqlState.UNAVAILABLE)
@@ -136,12 +139,13 @@ public final class FieldRows implements Batches {
 
   private void addValue(int slot, ColumnBuilder column) {
     try {
-      if (values.held(slot) == Held.FLOAT && inKey[slot]) {
-        throw new WinnowException(
-            ValueErrors.LOSES_PART,
-            "a key cannot be a floating-point number, which may have lost digits");
+      KeyCheck key = keyChecks[slot];
+      if (kinds[slot].isNumber()) {
+        values.weighQuotes(slot, key != null);
       }
-      if (values.held(slot) == Held.NUMBER && !inKey[slot]) {
+      if (key != null) {
+        requireKey(slot, key);
+      } else if (values.held(slot) == Held.NUMBER) {
         values.dropZeroFraction(slot, kinds[slot]);
       }
       values.restate(slot, kinds[slot], epoch);
@@ -152,6 +156,20 @@ public final class FieldRows implements Batches {
           from == values.to(slot) ? "" : ": " + Bytes.quoted(values.bytes(), from, values.to(slot));
       throw target.locate(error, source.line(), target.table().fields().get(slot).name() + shown);
     }
+  }
+
+  private void requireKey(int slot, KeyCheck key) {
+    KeyCheck.Written how =
+        switch (values.held(slot)) {
+          case FLOAT ->
+              throw new WinnowException(
+                  ValueErrors.LOSES_PART,
+                  "a key cannot be a floating-point number, which may have lost digits");
+          case NUMBER, DECIMAL -> KeyCheck.Written.AS_NUMBER;
+          case BARE -> KeyCheck.Written.BARE;
+          default -> KeyCheck.Written.AS_TEXT;
+        };
+    key.require(values.bytes(), values.from(slot), values.to(slot), how);
   }
 
   @Override

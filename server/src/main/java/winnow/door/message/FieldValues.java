@@ -3,8 +3,9 @@ package winnow.door.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.regex.Pattern;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
@@ -28,13 +29,16 @@ public final class FieldValues {
   private static final int MAX_DECIMAL_SCALE = 1000;
   private static final int UUID_BYTES = 16;
   private static final int KEPT_BYTES = 64 << 10;
-  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]++={0,2}");
 
   /** What a slot holds. */
   public enum Held {
     NOTHING,
     NULL,
     TEXT,
+    /** A value of CSV without quotes. */
+    BARE,
+    /** A JSON string that no schema describes. */
+    STRING,
     NUMBER,
     /** A number whose trailing zeros come from its type. */
     DECIMAL,
@@ -55,13 +59,26 @@ public final class FieldValues {
     public boolean isNull() {
       return this == NOTHING || this == NULL;
     }
+
+    public boolean isNumber() {
+      return this == NUMBER || this == DECIMAL || this == FLOAT;
+    }
   }
 
-  private final int conditions;
+  private final FieldNode root;
+
+  /** For each condition, the values that meet it. */
+  private final List<List<byte[]>> conditions;
+
   private final String rest;
   private final boolean rejectsNulls;
   private final boolean decimalStrings;
   private final FoundFields found;
+  private final SkippedFields skipped = new SkippedFields();
+
+  /** The slots whose fields the row's type declares, though the row may leave them unset. */
+  private final BitSet declared = new BitSet();
+
   private ByteSink text = new ByteSink(256);
   private Held[] held = {};
   private long[] spans = {};
@@ -72,12 +89,19 @@ public final class FieldValues {
   private int width;
   private int valueStart;
   private long conditionsMet;
+  private long conditionsFailed;
+  private @Nullable WinnowException damage;
   private @Nullable String unknown;
   private boolean restUnreachable;
-  private boolean mayHoldBase64;
+  private boolean isDebeziums;
 
-  public FieldValues(Mapping mapping) {
-    conditions = mapping.where().size();
+  public FieldValues(FieldNode root) {
+    this.root = root;
+    Mapping mapping = root.mapping;
+    conditions =
+        mapping.where().values().stream()
+            .map(values -> values.stream().map(value -> value.getBytes(UTF_8)).toList())
+            .toList();
     rest = String.join(".", mapping.rest());
     rejectsNulls = mapping.unknownFields() == Mapping.UnknownFields.REJECT;
     decimalStrings = mapping.decimalStrings();
@@ -95,13 +119,38 @@ public final class FieldValues {
     conditionsMet = 0;
     unknown = null;
     restUnreachable = false;
-    mayHoldBase64 = false;
+    isDebeziums = false;
+    conditionsFailed = 0;
+    damage = null;
+    declared.clear();
+    skipped.clear();
     found.nextRow();
   }
 
   /** Notes that the row is Debezium's, and that no schema says how its decimals are written. */
   void markAsDebeziums() {
-    mayHoldBase64 = !decimalStrings;
+    isDebeziums = true;
+  }
+
+  /** Notes that the row cannot be read, although the next can. */
+  public void markAsDamaged(WinnowException cause) {
+    damage = cause;
+  }
+
+  /** Notes that the row's type has this field, so that it was not renamed if it is absent. */
+  void declare(FieldNode field) {
+    for (int slot : field.slots) {
+      declared.set(slot);
+    }
+  }
+
+  boolean hasFieldFor(int slot) {
+    return held(slot) != Held.NOTHING || declared.get(slot);
+  }
+
+  /** Whether a reader has to decode this field's value. */
+  boolean wants(FieldNode field) {
+    return field.takesValue() || skipped.wanted;
   }
 
   /** Where a reader writes a value before it calls {@link #end}. */
@@ -111,7 +160,7 @@ public final class FieldValues {
 
   /** Gives a field what was written since the last. That may be nothing if it takes no value. */
   void end(FieldNode field, Held what) {
-    if (field.condition != 0) {
+    if (field.condition != 0 && what != Held.NESTED) {
       test(field);
     }
     if (field.isObject) {
@@ -122,10 +171,13 @@ public final class FieldValues {
   }
 
   private void test(FieldNode field) {
-    for (byte[] wanted : field.wanted) {
-      if (Arrays.equals(text.array(), valueStart, text.size(), wanted, 0, wanted.length)) {
-        conditionsMet |= field.condition;
+    for (long left = field.condition; left != 0; left &= left - 1) {
+      boolean met = false;
+      for (byte[] wanted : conditions.get(Long.numberOfTrailingZeros(left))) {
+        met |= Arrays.equals(text.array(), valueStart, text.size(), wanted, 0, wanted.length);
       }
+      conditionsMet |= met ? Long.lowestOneBit(left) : 0;
+      conditionsFailed |= met ? 0 : Long.lowestOneBit(left);
     }
   }
 
@@ -142,6 +194,11 @@ public final class FieldValues {
         set(slot, Held.REPEATED);
         paths[slot] += "\" and \"" + field.path;
       }
+    }
+    if (what == Held.NULL) {
+      conditionsFailed |= field.condition;
+    } else if (field.slots.length == 0) {
+      skipped.add(field, what, text.array(), valueStart, text.size());
     }
     if (field.unknown && unknown == null && (what != Held.NULL || rejectsNulls)) {
       unknown = field.path;
@@ -184,6 +241,7 @@ public final class FieldValues {
       found.add(field);
     }
     conditionsMet &= ~field.condition;
+    conditionsFailed &= ~field.condition;
     restUnreachable = field.isRest ? what == Held.UNREACHABLE : restUnreachable;
     if (field.isObject) {
       field.children.values().forEach(inner -> mark(inner, what));
@@ -196,18 +254,18 @@ public final class FieldValues {
   }
 
   /** Notes that a field is an object, and says whether any field inside it is wanted. */
-  boolean enter(FieldNode field) {
+  public boolean enter(FieldNode field) {
     fill(field, Held.NESTED);
     return field.isObject;
   }
 
-  void putNull(FieldNode field) {
+  public void putNull(FieldNode field) {
     found.addWithInside(field);
     fill(field, Held.NULL);
   }
 
   void put(FieldNode field, byte[] bytes, int from, int to, Held what) {
-    if (field.takesValue()) {
+    if (wants(field)) {
       text.put(bytes, from, to - from);
     }
     end(field, what);
@@ -251,29 +309,57 @@ public final class FieldValues {
 
   /** Whether the row meets the mapping's conditions. */
   public boolean isKept() {
-    return Long.bitCount(conditionsMet) == conditions;
-  }
-
-  /** Throws if the map's * stands for a list or a plain value, whose content would be lost. */
-  public void requireRestIsObject() {
-    if (restUnreachable) {
-      throw invalid(
-          "the map looks for the fields of " + rest + " inside an array or a plain value");
-    }
+    return Long.bitCount(conditionsMet) == conditions.size();
   }
 
   /** Throws if the row lacks a named field, unless a field that it has leaves it out. */
   void requireFields() {
     found.requireInRow(conditionsMet);
+    requireOneReading();
   }
 
-  /** In a file, it is enough that {@linkplain FoundFields#requireInSomeRow some row} has them. */
-  public void noteNeededFields() {
-    found.noteNeeded(conditionsMet);
+  /**
+   * As {@link #requireFields}. In a file it is enough that some other row has the field, unless
+   * this row skips a value, which may be that field under another name.
+   */
+  public void requireFields(FoundFields.InFile file) {
+    if (damage != null) {
+      throw damage;
+    }
+    if (skipped.any) {
+      found.requireInRow(conditionsMet);
+    }
+    found.addTo(file, conditionsMet);
+    requireOneReading();
   }
 
-  public FoundFields found() {
+  private void requireOneReading() {
+    if (!isKept()) {
+      return;
+    }
+    requireClearConditions();
+    if (restUnreachable) {
+      throw invalid(
+          "the map looks for the fields of " + rest + " inside an array or a plain value");
+    }
+    root.expected().require(this);
+  }
+
+  /** For a row that is kept: throws if it also has a value that would leave it out. */
+  public void requireClearConditions() {
+    if (conditionsFailed != 0) {
+      throw invalid(
+          "the field %s appears more than once, as in a group, and only some of its values meet where"
+              .formatted(root.mapping.fields().get(Long.numberOfTrailingZeros(conditionsFailed))));
+    }
+  }
+
+  FoundFields found() {
     return found;
+  }
+
+  public SkippedFields skipped() {
+    return skipped;
   }
 
   /** The first field that no column takes, if that is an error. */
@@ -305,12 +391,7 @@ public final class FieldValues {
   /** Rewrites a value that is not NULL as SQL spells it for a column, or throws what is wrong. */
   public void restate(int slot, Kind column, @Nullable Epoch epoch) {
     switch (held[slot]) {
-      case TEXT, NUMBER -> {
-        if (mayHoldBase64 && held[slot] == Held.TEXT && column.isNumber() && isBase64(slot)) {
-          throw invalid(
-              "Debezium may have written this decimal in Base64. Have it send schemas, or set its"
-                  + " decimal.handling.mode to string and say so with decimal_strings true (--decimal-strings)");
-        }
+      case TEXT, BARE, STRING, NUMBER -> {
         if (epoch != null
             && column == Kind.DATE
             && held[slot] == Held.NUMBER
@@ -345,10 +426,23 @@ public final class FieldValues {
     }
   }
 
-  private boolean isBase64(int slot) {
-    int length = to(slot) - from(slot);
-    return length % 4 == 0
-        && BASE64.matcher(new String(bytes(), from(slot), length, UTF_8)).matches();
+  /**
+   * For a column of numbers: weighs whether a value in quotes is Base64, which later rows may yet
+   * {@linkplain FieldNode#requireKnownNumbers settle}. Base64 that looks like a number is always
+   * negative, which is no likely key.
+   */
+  public void weighQuotes(int slot, boolean inKey) {
+    if (held[slot] != Held.STRING || decimalStrings) {
+      return;
+    }
+    if (isDebeziums && QuotedNumbers.mayBeBase64(bytes(), from(slot), to(slot))) {
+      throw QuotedNumbers.refusal("this");
+    }
+    if (!inKey) {
+      root.quotedNumbers
+          .computeIfAbsent(slot, _ -> new QuotedNumbers())
+          .add(paths[slot], bytes(), from(slot), to(slot));
+    }
   }
 
   private void restateFix(int slot, Kind column, @Nullable Epoch epoch) {

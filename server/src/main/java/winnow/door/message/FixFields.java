@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.Bytes;
+import winnow.base.value.ValueErrors;
 
 /**
  * Reads FIX messages as tag=value, each as one row whose fields are named by their tags. A log's
@@ -33,9 +36,16 @@ public final class FixFields implements MessageDecoder, FieldReader {
           .map(text -> text.getBytes(UTF_8))
           .toList();
 
-  /** What is left of a message whose beginning is lost, or of which there is no more than that. */
+  private static final String SIGN = "(?:\\^A?|[|;␁]|<SOH>|\\\\(?:0|x|u00)01)";
+
+  /**
+   * What is left of a message: its end, its very beginning, two fields, or one that stands alone.
+   */
   private static final Pattern REMNANT =
-      Pattern.compile("\\x01|(?:[|^;>␁]|\\^A|01)10=\\d{3}|(?<!\\w)8=(?:FI?)?\\z");
+      Pattern.compile(
+          "\\x01|(?:[|^;>␁]|\\^A|01)10=\\d{3}|(?<!\\w)8=(?:FI?)?\\z"
+              + ("|(?<!\\w)\\d{1,5}=.{0,200}?" + SIGN + "\\d{1,5}=")
+              + ("|(?:^|" + SIGN + ")\\d{1,5}=.{0,200}?" + SIGN + "\\s*+\\z"));
 
   private static final int BODY_LENGTH = 9;
   private static final int CHECKSUM = 10;
@@ -56,6 +66,11 @@ public final class FixFields implements MessageDecoder, FieldReader {
   private int linesCountedTo;
   private byte[] delimiter = {SOH};
   private int sequenceNumber;
+
+  /** Whether the message's data has the log's sign for SOH, and whether that is read as SOH. */
+  private boolean dataHasSigns;
+
+  private boolean signsInDataAreSoh;
 
   /** For messages that are then {@linkplain #open opened}. */
   public FixFields(FieldNode root) {
@@ -113,7 +128,22 @@ public final class FixFields implements MessageDecoder, FieldReader {
       return false;
     }
     sequenceNumber = -1;
-    readMessage(Math.min(end, at + MAX_MESSAGE_BYTES), into);
+    int start = at;
+    int limit = Math.min(end, at + MAX_MESSAGE_BYTES);
+    dataHasSigns = false;
+    signsInDataAreSoh = false;
+    try {
+      readMessage(limit, into);
+    } catch (WinnowException misfit) {
+      if (!dataHasSigns) {
+        throw misfit;
+      }
+      // Only the lengths and the checksum tell whether the log has replaced SOH in the data too.
+      at = start;
+      signsInDataAreSoh = true;
+      into.clear();
+      readMessage(limit, into);
+    }
     return true;
   }
 
@@ -180,12 +210,20 @@ public final class FixFields implements MessageDecoder, FieldReader {
                   ? "has no BodyLength (9)"
                   : "has a body of " + length + " bytes, but says 9=" + statedLength);
         }
+        dataHasSigns = false;
         if (repeated != 0 && into.isKept()) {
           throw bad("has tag " + repeated + " more than once, and a column takes one value");
         }
         return;
       }
-      int valueEnd = delimiterFrom(tag == dataTag ? at + Math.max(0, dataLength) : at, limit);
+      if (tag == dataTag) {
+        ByteSink data = new ByteSink(0);
+        delimiters += readData(tag, dataLength, limit, data);
+        repeated = give(tag, data.array(), 0, data.size(), into) ? repeated : tag;
+        dataTag = 0;
+        continue;
+      }
+      int valueEnd = delimiterFrom(at, limit);
       dataTag = dataTagAfter(tag);
       if (dataTag != 0) {
         dataLength = number(at, valueEnd);
@@ -194,12 +232,36 @@ public final class FixFields implements MessageDecoder, FieldReader {
       } else if (tag == BODY_LENGTH && delimiters == 1) {
         statedLength = number(at, valueEnd);
         bodyStart = valueEnd + delimiter.length;
-        give(8, start + 2, fieldStart - delimiter.length, into);
+        give(8, text, start + 2, fieldStart - delimiter.length, into);
       }
-      repeated = give(tag, at, valueEnd, into) ? repeated : tag;
+      repeated = give(tag, text, at, valueEnd, into) ? repeated : tag;
       at = valueEnd + delimiter.length;
       delimiters++;
     }
+  }
+
+  /** Reads data and the delimiter after it, and returns how many delimiters stood for SOH. */
+  private int readData(int tag, int length, int limit, ByteSink data) {
+    int delimiters = 1;
+    while (data.size() < length && at < limit) {
+      boolean sign = delimiter[0] != SOH && isAt(at, delimiter);
+      dataHasSigns |= sign;
+      if (sign && signsInDataAreSoh) {
+        data.put(SOH);
+        at += delimiter.length;
+        delimiters++;
+      } else {
+        data.put(text[at++]);
+      }
+    }
+    if (at >= limit) {
+      throw cutShort(limit);
+    }
+    if (length < 0 || !isAt(at, delimiter)) {
+      throw bad("has data in tag " + tag + " that does not end where its length says");
+    }
+    at += delimiter.length;
+    return delimiters;
   }
 
   private void readBeginString(int limit) {
@@ -207,14 +269,14 @@ public final class FixFields implements MessageDecoder, FieldReader {
     while (at < limit && (text[at] == '.' || Character.isLetterOrDigit(text[at]))) {
       at++;
     }
-    if (!isAt(at, delimiter)) {
-      delimiter =
-          DELIMITERS.stream()
-              .filter(each -> isAt(at, each))
-              .findFirst()
-              .orElseThrow(() -> bad("has no delimiter, such as SOH or |, after its BeginString"));
+    for (byte[] each : DELIMITERS) {
+      if (isAt(at, each)) {
+        delimiter = each;
+        at += each.length;
+        return;
+      }
     }
-    at += delimiter.length;
+    throw bad("has no delimiter, such as SOH or |, after its BeginString");
   }
 
   private int readTag(int limit) {
@@ -258,7 +320,7 @@ public final class FixFields implements MessageDecoder, FieldReader {
   }
 
   /** Returns false if a column has a value of this tag already. */
-  private boolean give(int tag, int from, int to, FieldValues into) {
+  private boolean give(int tag, byte[] value, int from, int to, FieldValues into) {
     FieldNode field = tag < fields.length ? fields[tag] : null;
     if (field == null) {
       return true;
@@ -266,12 +328,21 @@ public final class FixFields implements MessageDecoder, FieldReader {
     if (from == to) {
       into.putNull(field);
     } else if (charset == UTF_8) {
-      into.put(field, text, from, to, FieldValues.Held.FIX);
+      into.put(field, value, from, to, FieldValues.Held.FIX);
     } else {
-      byte[] utf8 = new String(text, from, to - from, charset).getBytes(UTF_8);
-      into.put(field, utf8, 0, utf8.length, FieldValues.Held.FIX);
+      giveDecoded(field, ByteBuffer.wrap(value, from, to - from), into);
     }
     return field.slots.length == 0 || into.held(field.slots[0]) != FieldValues.Held.REPEATED;
+  }
+
+  private void giveDecoded(FieldNode field, ByteBuffer value, FieldValues into) {
+    try {
+      byte[] utf8 = charset.newDecoder().decode(value).toString().getBytes(UTF_8);
+      into.put(field, utf8, 0, utf8.length, FieldValues.Held.FIX);
+    } catch (CharacterCodingException foreign) {
+      throw new WinnowException(
+          ValueErrors.BAD_ENCODING, "tag " + field.path + " is not " + charset + " text");
+    }
   }
 
   /** The sum is that of the message as it was sent, with SOH for each delimiter. */
@@ -384,10 +455,10 @@ public final class FixFields implements MessageDecoder, FieldReader {
     out.put(value, from + 6, 2);
     if (clock < to) {
       out.put(' ');
-      out.put(value, clock, to - clock);
-      while (clock < to && value[clock] >= '.' && value[clock] <= ':') {
-        clock++;
+      for (; clock < to && (isDigit(value[clock]) || ".,:".indexOf(value[clock]) >= 0); clock++) {
+        out.put(value[clock] == ',' ? '.' : value[clock]);
       }
+      out.put(value, clock, to - clock);
       if (clock == to) {
         out.put('Z');
       }

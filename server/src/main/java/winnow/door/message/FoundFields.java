@@ -6,23 +6,45 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
 /**
- * Which of the fields that a mapping names the rows have. A missing one may be misspelt, and would
- * then make its column NULL, or leave out every row.
+ * Which of the fields that a mapping names a row has. A missing one may be misspelt, and would then
+ * make its column NULL, or leave out every row.
  */
 public final class FoundFields {
-  private final List<FieldPath> fields;
+  /** What the rows of a file have had and lacked so far. */
+  public static final class InFile {
+    private final Mapping mapping;
+    private final BitSet had = new BitSet();
+
+    /** Those for whose lack alone a row was left out, and the map's * if a row was kept. */
+    private final BitSet lacked = new BitSet();
+
+    public InFile(Mapping mapping) {
+      this.mapping = mapping;
+    }
+
+    /** At the end of the file, throws if a row lacked a field that none had. */
+    public void requireInSomeRow() {
+      int missing = firstMissing(lacked, had);
+      if (missing >= 0) {
+        throw lacks(mapping, "no row has the field ", missing);
+      }
+    }
+  }
+
+  private final Mapping mapping;
+
   private final int conditions;
   private final BitSet required = new BitSet();
   private final BitSet inRow = new BitSet();
-  private final BitSet inEarlierRows = new BitSet();
 
-  /** Those for whose lack alone a row was left out, and the map's * if a row was kept. */
-  private final BitSet needed = new BitSet();
+  /** Those that it has only in that they lie inside a null, however they are spelt. */
+  private final BitSet insideNull = new BitSet();
 
   private final int rest;
 
   FoundFields(Mapping mapping) {
-    fields = mapping.fields();
+    this.mapping = mapping;
+    List<FieldPath> fields = mapping.fields();
     conditions = mapping.where().size();
     rest = fields.indexOf(new FieldPath(mapping.rest(), false));
     for (int place = 0; place < fields.size(); place++) {
@@ -31,14 +53,14 @@ public final class FoundFields {
   }
 
   void nextRow() {
-    inEarlierRows.or(inRow);
+    insideNull.clear();
     inRow.clear();
   }
 
   /** The row has the field, or is known to have a place for it. */
   void add(FieldNode field) {
-    if (field.place >= 0) {
-      inRow.set(field.place);
+    for (int place : field.places) {
+      inRow.set(place);
     }
   }
 
@@ -46,7 +68,12 @@ public final class FoundFields {
   void addWithInside(FieldNode field) {
     add(field);
     if (field.isObject) {
-      field.children.values().forEach(this::addWithInside);
+      for (FieldNode inner : field.children.values()) {
+        addWithInside(inner);
+        for (int place : inner.places) {
+          insideNull.set(place);
+        }
+      }
       field.outside.values().forEach(this::add);
     }
   }
@@ -64,25 +91,19 @@ public final class FoundFields {
   void requireInRow(long conditionsMet) {
     int missing = firstMissing(required, inRow);
     if (missing >= 0 && !fails(conditionsMet)) {
-      throw lacks("the row has no field ", missing);
+      throw lacks(mapping, "the row has no field ", missing);
     }
   }
 
-  void noteNeeded(long conditionsMet) {
-    if (!fails(conditionsMet)) {
-      needed.set(0, conditions);
-      if (rest >= 0 && Long.bitCount(conditionsMet) == conditions) {
-        needed.set(rest);
+  void addTo(InFile file, long conditionsMet) {
+    boolean matters = !fails(conditionsMet);
+    boolean kept = Long.bitCount(conditionsMet) == conditions;
+    for (int place = 0; place < Math.max(conditions, rest + 1); place++) {
+      if (inRow.get(place)) {
+        file.had.set(place, file.had.get(place) || !insideNull.get(place));
+      } else if (required.get(place) && (place < conditions ? matters : kept)) {
+        file.lacked.set(place);
       }
-    }
-  }
-
-  /** At the end of a file, throws if a row needed a field that none had. */
-  public void requireInSomeRow() {
-    needed.and(required);
-    int missing = firstMissing(needed, inEarlierRows);
-    if (missing >= 0) {
-      throw lacks("no row has the field ", missing);
     }
   }
 
@@ -94,13 +115,13 @@ public final class FoundFields {
     return place;
   }
 
-  private WinnowException lacks(String problem, int place) {
+  private static WinnowException lacks(Mapping mapping, String problem, int place) {
     return new WinnowException(
         SqlState.UNDEFINED_COLUMN,
         "%s%s, which %s. Check its spelling, or write %2$s? if rows may lack it"
             .formatted(
                 problem,
-                fields.get(place),
-                place < conditions ? "where tests as a plain value" : "the map names"));
+                mapping.fields().get(place),
+                place < mapping.where().size() ? "where tests as a plain value" : "the map names"));
   }
 }

@@ -1,12 +1,14 @@
 package winnow.door.message;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringWriter;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
@@ -114,7 +116,7 @@ public final class JsonFields implements FieldReader {
     if (array) {
       readArray(json, into);
     } else {
-      readOutermost(json, into);
+      readObject(json, root, null, into);
     }
     return true;
   }
@@ -130,35 +132,81 @@ public final class JsonFields implements FieldReader {
     }
   }
 
-  /** In Kafka Connect's envelope the row is the payload, unless the mapping names that. */
-  private void readOutermost(JsonParser json, FieldValues into) throws IOException {
-    ConnectSchema schema = null;
+  /**
+   * Reads an object, with its schema if one is known. In Kafka Connect's envelope, at any depth,
+   * the payload stands for the object, unless the mapping names the payload.
+   */
+  private static void readObject(
+      JsonParser json, FieldNode object, @Nullable ConnectSchema own, FieldValues into)
+      throws IOException {
+    ConnectSchema ofPayload = null;
     boolean hadPayload = false;
     int signs = 0;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      FieldNode field = root.child(name);
-      boolean object = json.nextToken() == JsonToken.START_OBJECT;
-      signs |= debeziumSigns(name, object);
-      if (object && name.equals("schema") && !field.isWanted()) {
-        schema = ConnectSchema.read(json);
-        if (schema == null) {
-          into.enter(field);
-        } else if (hadPayload) {
+      FieldNode field = object.child(name);
+      boolean isObject = json.nextToken() == JsonToken.START_OBJECT;
+      signs |= debeziumSigns(name, isObject);
+      if (own != null) {
+        readValue(json, field, own.field(name), into);
+      } else if (isObject && name.equals("schema")) {
+        ofPayload = readSchema(json, field, into);
+        if (ofPayload != null && hadPayload) {
           throw FieldValues.invalid("the row's schema must come before its payload");
         }
-      } else if (object && name.equals("payload")) {
+      } else if (isObject && name.equals("payload")) {
         hadPayload = true;
-        readValue(json, schema == null || field.isWanted() ? field : root, schema, into);
+        readValue(json, ofPayload == null || field.isWanted() ? field : object, ofPayload, into);
       } else {
         readValue(json, field, null, into);
       }
     }
-    if (schema != null && !hadPayload) {
-      into.enter(root.child("schema"));
+    if (ofPayload != null && !hadPayload && !object.child("schema").isWanted()) {
+      into.enter(object.child("schema"));
     }
     if (signs == DEBEZIUM) {
       into.markAsDebeziums();
     }
+  }
+
+  /** Null if the object is no schema of a row. The mapping may want fields of it either way. */
+  private static @Nullable ConnectSchema readSchema(
+      JsonParser json, FieldNode field, FieldValues into) throws IOException {
+    if (!field.isWanted()) {
+      ConnectSchema schema = ConnectSchema.read(json);
+      if (schema == null) {
+        into.enter(field);
+      }
+      return schema;
+    }
+    String copy = copyOfObject(json);
+    try (JsonParser forFields = JSON.createParser(copy);
+        JsonParser forSchema = JSON.createParser(copy)) {
+      forSchema.nextToken();
+      ConnectSchema schema = ConnectSchema.read(forSchema);
+      if (schema != null) {
+        // Its fields are no values of the row.
+        field.depthInRest = 0;
+      }
+      forFields.nextToken();
+      readValue(forFields, field, null, into);
+      return schema;
+    }
+  }
+
+  /** The library's own copy would respell numbers. */
+  private static String copyOfObject(JsonParser json) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator copy = JSON.createGenerator(text)) {
+      copy.writeStartObject();
+      while (!copy.getOutputContext().inRoot()) {
+        if (json.nextToken().isNumeric()) {
+          copy.writeNumber(json.getText());
+        } else {
+          copy.copyCurrentEvent(json);
+        }
+      }
+    }
+    return text.toString();
   }
 
   /** Debezium's envelope has an operation and a row. A row that it took out may have its marks. */
@@ -190,20 +238,9 @@ public final class JsonFields implements FieldReader {
     } else if (value == JsonToken.VALUE_NULL) {
       into.putNull(field);
     } else {
-      into.end(field, field.takesValue() ? copy(json, into.out()) : Held.TEXT);
-    }
-  }
-
-  private static void readObject(
-      JsonParser json, FieldNode object, @Nullable ConnectSchema schema, FieldValues into)
-      throws IOException {
-    int signs = 0;
-    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-      signs |= debeziumSigns(name, json.nextToken() == JsonToken.START_OBJECT);
-      readValue(json, object.child(name), schema == null ? null : schema.field(name), into);
-    }
-    if (signs == DEBEZIUM && schema == null) {
-      into.markAsDebeziums();
+      Held held = into.wants(field) ? copy(json, into.out()) : Held.TEXT;
+      boolean untyped = held == Held.TEXT && value == JsonToken.VALUE_STRING && schema == null;
+      into.end(field, untyped ? Held.STRING : held);
     }
   }
 

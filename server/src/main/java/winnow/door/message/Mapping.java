@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.copy.Target;
 
 /**
  * How named fields become a table's columns, in a subscription, a load or a POST.
@@ -23,7 +24,9 @@ import winnow.base.row.WinnowException;
  * @param rest the object whose fields the other columns take by name; empty for the row itself
  * @param where a row is kept only if each of these fields has one of its values
  * @param optional the fields that a row may lack
- * @param decimalStrings whether Debezium's decimals in quotes are digits, and not Base64
+ * @param skipIsStated whether the user said what becomes of unknown fields, and no default did
+ * @param decimalStrings whether JSON's numbers in quotes are digits, and not Base64
+ * @param keysAreNumbers whether 007 and +7 are the key 7
  * @param round whether a value may lose digits, as in COPY
  */
 public record Mapping(
@@ -32,11 +35,20 @@ public record Mapping(
     Map<FieldPath, List<String>> where,
     Set<FieldPath> optional,
     UnknownFields unknownFields,
+    boolean skipIsStated,
     @Nullable Epoch epoch,
     boolean decimalStrings,
+    boolean keysAreNumbers,
     boolean round) {
   public static final Set<String> OPTIONS =
-      Set.of("map", "where", "unknown_fields", "epoch", "decimal_strings", "round");
+      Set.of(
+          "map",
+          "where",
+          "unknown_fields",
+          "epoch",
+          "decimal_strings",
+          "keys_are_numbers",
+          "round");
 
   private static final int MAX_CHARACTERS = 100_000;
   private static final String PATH =
@@ -90,8 +102,10 @@ public record Mapping(
         where,
         optional,
         choice("unknown_fields", unknown, UnknownFields.values()),
+        options.containsKey("unknown_fields"),
         epoch == null ? null : choice("epoch", epoch, Epoch.values()),
         flag(options, "decimal_strings"),
+        flag(options, "keys_are_numbers"),
         flag(options, "round"));
   }
 
@@ -153,6 +167,11 @@ public record Mapping(
   /** Whether it takes every row, and every column by its own name. */
   public boolean isByName() {
     return fields().isEmpty();
+  }
+
+  /** The target with this mapping's rules for values and keys. */
+  public Target applyTo(Target target) {
+    return target.rounding(round).checkingKeys(keysAreNumbers);
   }
 
   /** For rows that are no Kafka messages. */

@@ -1,9 +1,8 @@
 package winnow.door.message;
 
 import com.google.protobuf.AnyProto;
-import com.google.protobuf.DescriptorProtos.DescriptorProto;
-import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
-import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.ApiProto;
+import com.google.protobuf.DescriptorProtos;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -12,26 +11,33 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
 import com.google.protobuf.EmptyProto;
 import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.SourceContextProto;
 import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
+import com.google.protobuf.TypeProto;
 import com.google.protobuf.WrappersProto;
-import com.squareup.wire.schema.Field;
-import com.squareup.wire.schema.Location;
-import com.squareup.wire.schema.ProtoType;
-import com.squareup.wire.schema.internal.parser.EnumElement;
-import com.squareup.wire.schema.internal.parser.FieldElement;
-import com.squareup.wire.schema.internal.parser.MessageElement;
-import com.squareup.wire.schema.internal.parser.OneOfElement;
-import com.squareup.wire.schema.internal.parser.ProtoFileElement;
-import com.squareup.wire.schema.internal.parser.ProtoParser;
-import com.squareup.wire.schema.internal.parser.TypeElement;
+import com.google.type.CalendarPeriodProto;
+import com.google.type.ColorProto;
+import com.google.type.DateProto;
+import com.google.type.DateTimeProto;
+import com.google.type.DayOfWeekProto;
+import com.google.type.DecimalProto;
+import com.google.type.ExprProto;
+import com.google.type.FractionProto;
+import com.google.type.IntervalProto;
+import com.google.type.LatLngProto;
+import com.google.type.LocalizedTextProto;
+import com.google.type.MoneyProto;
+import com.google.type.MonthProto;
+import com.google.type.PhoneNumberProto;
+import com.google.type.PostalAddressProto;
+import com.google.type.QuaternionProto;
+import com.google.type.TimeOfDayProto;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -40,21 +46,12 @@ import java.util.stream.Stream;
 public final class ProtoFiles {
   private static final Pattern BASE64 = Pattern.compile("[\\w+/=\\s]++");
 
-  /** Types that producers use without registering them, by file. */
-  private static final Map<String, String> COMMON =
-      Map.of(
-          "google/type/date.proto",
-              "package google.type; message Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
-          "google/type/decimal.proto", "package google.type; message Decimal { string value = 1; }",
-          "google/type/money.proto",
-              "package google.type; message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }",
-          "google/type/timeofday.proto",
-              "package google.type; message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }",
-          "confluent/type/decimal.proto",
-              "package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }");
+  private static final String CONFLUENT_DECIMAL =
+      "syntax = \"proto3\"; package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }";
 
   private final Map<String, FileDescriptor> files = new LinkedHashMap<>();
 
+  /** Begins with the files that producers import without registering them. */
   ProtoFiles() {
     Stream.of(
             AnyProto.getDescriptor(),
@@ -63,9 +60,30 @@ public final class ProtoFiles {
             FieldMaskProto.getDescriptor(),
             StructProto.getDescriptor(),
             TimestampProto.getDescriptor(),
-            WrappersProto.getDescriptor())
+            WrappersProto.getDescriptor(),
+            DescriptorProtos.getDescriptor(),
+            ApiProto.getDescriptor(),
+            SourceContextProto.getDescriptor(),
+            TypeProto.getDescriptor(),
+            CalendarPeriodProto.getDescriptor(),
+            ColorProto.getDescriptor(),
+            DateProto.getDescriptor(),
+            DateTimeProto.getDescriptor(),
+            DayOfWeekProto.getDescriptor(),
+            DecimalProto.getDescriptor(),
+            ExprProto.getDescriptor(),
+            FractionProto.getDescriptor(),
+            IntervalProto.getDescriptor(),
+            LatLngProto.getDescriptor(),
+            LocalizedTextProto.getDescriptor(),
+            MoneyProto.getDescriptor(),
+            MonthProto.getDescriptor(),
+            PhoneNumberProto.getDescriptor(),
+            PostalAddressProto.getDescriptor(),
+            QuaternionProto.getDescriptor(),
+            TimeOfDayProto.getDescriptor())
         .forEach(file -> files.put(file.getName(), file));
-    COMMON.forEach((name, text) -> add(name, "syntax = \"proto3\"; " + text));
+    add("confluent/type/decimal.proto", CONFLUENT_DECIMAL);
   }
 
   /**
@@ -106,7 +124,7 @@ public final class ProtoFiles {
   }
 
   FileDescriptor add(String name, String text) {
-    return checked(() -> add(describe(name, text.replace("\uFEFF", ""))));
+    return checked(() -> add(ProtoText.describe(name, text.replace("\uFEFF", ""))));
   }
 
   /** Returns the last file, which protoc puts after those that it imports. */
@@ -142,78 +160,5 @@ public final class ProtoFiles {
             files.values().toArray(FileDescriptor[]::new));
     files.put(file.getName(), built);
     return built;
-  }
-
-  private static FileDescriptorProto describe(String name, String text) {
-    ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
-    FileDescriptorProto.Builder file =
-        FileDescriptorProto.newBuilder()
-            .setName(name)
-            .setPackage(Objects.toString(parsed.getPackageName(), ""))
-            .setSyntax(Objects.toString(parsed.getSyntax(), "proto2"));
-    Mapping.require(
-        file.getSyntax().matches("proto[23]"), "only proto2 and proto3 are read as text");
-    DescriptorProto.Builder types = withTypes(parsed.getTypes());
-    return file.addAllMessageType(types.getNestedTypeList())
-        .addAllEnumType(types.getEnumTypeList())
-        .build();
-  }
-
-  private static DescriptorProto.Builder withTypes(List<TypeElement> types) {
-    DescriptorProto.Builder outer = DescriptorProto.newBuilder();
-    for (TypeElement type : types) {
-      if (type instanceof MessageElement message) {
-        outer.addNestedType(describe(message));
-      } else if (type instanceof EnumElement choices) {
-        EnumDescriptorProto.Builder described = outer.addEnumTypeBuilder().setName(type.getName());
-        choices
-            .getConstants()
-            .forEach(
-                each ->
-                    described.addValueBuilder().setName(each.getName()).setNumber(each.getTag()));
-      }
-    }
-    return outer;
-  }
-
-  private static DescriptorProto describe(MessageElement parsed) {
-    DescriptorProto.Builder message = withTypes(parsed.getNestedTypes()).setName(parsed.getName());
-    parsed.getFields().forEach(field -> message.addField(describe(field)));
-    for (OneOfElement choice : parsed.getOneOfs()) {
-      int index = message.getOneofDeclCount();
-      message.addOneofDeclBuilder().setName(choice.getName());
-      choice.getFields().forEach(field -> message.addField(describe(field).setOneofIndex(index)));
-    }
-    // As protoc does, so that in proto3 such a field can be absent.
-    for (int at = 0; at < parsed.getFields().size(); at++) {
-      if (parsed.getFields().get(at).getLabel() == Field.Label.OPTIONAL) {
-        message.getFieldBuilder(at).setOneofIndex(message.getOneofDeclCount());
-        message.addOneofDeclBuilder().setName("_" + parsed.getFields().get(at).getName());
-      }
-    }
-    return message.build();
-  }
-
-  private static FieldDescriptorProto.Builder describe(FieldElement parsed) {
-    ProtoType type = ProtoType.get(parsed.getType());
-    FieldDescriptorProto.Builder field =
-        FieldDescriptorProto.newBuilder().setName(parsed.getName()).setNumber(parsed.getTag());
-    if (type.isMap() || parsed.getLabel() == Field.Label.REPEATED) {
-      field.setLabel(FieldDescriptorProto.Label.LABEL_REPEATED);
-      if (!type.isScalar()) {
-        // No column takes a list, so the type of its items need not be known.
-        return field.setType(FieldDescriptorProto.Type.TYPE_BYTES);
-      }
-    }
-    if (parsed.getLabel() == Field.Label.REQUIRED) {
-      field.setLabel(FieldDescriptorProto.Label.LABEL_REQUIRED);
-    }
-    if (parsed.getDefaultValue() != null) {
-      field.setDefaultValue(parsed.getDefaultValue());
-    }
-    return type.isScalar()
-        ? field.setType(
-            FieldDescriptorProto.Type.valueOf("TYPE_" + parsed.getType().toUpperCase(Locale.ROOT)))
-        : field.setTypeName(parsed.getType());
   }
 }

@@ -25,7 +25,8 @@ interface ProtobufValue {
     return switch (declared.getType()) {
       case SFIXED32 -> (in, _, _, into) -> into.putLong(field, in.readSFixed32());
       // A producer may have widened the field, and reading 32 bits would cut its value.
-      case INT32, INT64 -> (in, _, _, into) -> into.putLong(field, in.readInt64());
+      case INT32 -> (in, _, _, into) -> into.putLong(field, withClearSign(in.readInt64(), field));
+      case INT64 -> (in, _, _, into) -> into.putLong(field, in.readInt64());
       case SINT32, SINT64 -> (in, _, _, into) -> into.putLong(field, in.readSInt64());
       case SFIXED64 -> (in, _, _, into) -> into.putLong(field, in.readSFixed64());
       case FIXED32 ->
@@ -49,6 +50,16 @@ interface ProtobufValue {
       case MESSAGE -> ofCommonType(declared.getMessageType(), field);
       case GROUP -> null;
     };
+  }
+
+  /** Some encoders write a negative int32 in five bytes, just as a widened field's value is. */
+  private static long withClearSign(long value, FieldNode field) throws IOException {
+    if (value >>> (Integer.SIZE - 1) == 1 && field.takesValue()) {
+      throw new InvalidProtocolBufferException(
+          "the int32 %s could be %d, or %d from a sender that has widened it"
+              .formatted(field.path, (int) value, value));
+    }
+    return value;
   }
 
   private static void putUnsigned(long value, FieldNode field, FieldValues into) {

@@ -101,9 +101,27 @@ public final class RegisteredSchemas implements MessageDecoder {
     int count = in.readSInt32();
     Descriptor type = typeAt(outermost, count > 0 ? in.readSInt32() : count);
     for (int depth = 1; depth < count; depth++) {
-      type = typeAt(type.getNestedTypes(), in.readSInt32());
+      type = nestedAt(type, in.readSInt32());
     }
     return type;
+  }
+
+  /**
+   * Some serializers count the types that protoc makes for maps, and others only those in the text.
+   */
+  private static Descriptor nestedAt(Descriptor outer, int place) throws IOException {
+    Descriptor amongAll = typeAt(outer.getNestedTypes(), place);
+    List<Descriptor> inText =
+        outer.getNestedTypes().stream().filter(type -> !type.getOptions().getMapEntry()).toList();
+    if (amongAll.getOptions().getMapEntry()) {
+      return typeAt(inText, place);
+    }
+    if (place < inText.size() && inText.get(place) != amongAll) {
+      throw new InvalidProtocolBufferException(
+          "its type could be %s or %s. Declare the maps of %s after its nested types"
+              .formatted(amongAll.getName(), inText.get(place).getName(), outer.getName()));
+    }
+    return amongAll;
   }
 
   private static Descriptor typeAt(List<Descriptor> types, int place) throws IOException {

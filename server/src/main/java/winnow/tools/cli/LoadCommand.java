@@ -27,7 +27,7 @@ import winnow.tools.files.Reading;
       "  winnow load trades monday.csv tuesday.csv.gz",
       "  winnow load trades trades.parquet --key venue,trade_id",
       "  winnow load trades day.csv --skip-footer 1 --expect-rows 5000 --dry-run",
-      "  winnow load trades fix.log --where 35=8 --map trade_id=17 --map amount=381",
+      "  winnow load trades fix.log --where 35=8,150=F --map day=75,id=17,amount=381",
       "  winnow load trades export.csv --date-order dmy --decimal-mark ,"
     })
 final class LoadCommand implements Callable<Integer> {

@@ -5,9 +5,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileReader;
+import org.apache.avro.file.SeekableFileInput;
+import org.apache.avro.file.SeekableInput;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -30,16 +34,20 @@ final class AvroFile implements FieldReader {
   private AvroFile(Blocks blocks, long size, FieldNode root) {
     this.blocks = blocks;
     this.size = size;
-    fields = new AvroFields(blocks.getSchema(), root);
+    Map<String, String> header = new HashMap<>();
+    blocks.getMetaKeys().forEach(key -> header.put(key, blocks.getMetaString(key)));
+    fields = new AvroFields(blocks.getSchema(), root, LegacyCalendar.of(header, false)::recounted);
   }
 
   static Records records(Path file, boolean temporary, Reading reading, @Nullable Table table)
       throws IOException {
     long size = Files.size(file);
     Blocks blocks;
+    SeekableInput content = new SeekableFileInput(file.toFile());
     try {
-      blocks = new Blocks(file);
-    } catch (RuntimeException unreadable) {
+      blocks = new Blocks(content);
+    } catch (IOException | RuntimeException unreadable) {
+      content.close();
       throw new IOException(unreadable.getMessage(), unreadable);
     }
     Closeable closing =
@@ -58,6 +66,7 @@ final class AvroFile implements FieldReader {
           root -> new AvroFile(blocks, size, root),
           closing,
           () -> (double) blocks.previousSync() / size,
+          reading.footerLines(),
           reading,
           table);
     } catch (IOException | RuntimeException failure) {
@@ -68,8 +77,10 @@ final class AvroFile implements FieldReader {
 
   @Override
   public boolean next(FieldValues into) throws IOException {
-    if (leftInBlock == 0 && !nextBlock()) {
-      return false;
+    while (leftInBlock == 0) {
+      if (!nextBlock()) {
+        return false;
+      }
     }
     leftInBlock--;
     row++;
@@ -81,17 +92,12 @@ final class AvroFile implements FieldReader {
     if (!block.isEnd()) {
       throw new IOException("a block goes on after row " + row);
     }
-    long start = blocks.previousSync();
-    if (start == size) {
+    if (blocks.previousSync() == size) {
       return false;
     }
     try {
-      // The library takes a block that is cut short for the end of the file.
-      if (!blocks.hasNext()) {
-        throw new IOException("there is no whole block of rows at byte " + start);
-      }
-      leftInBlock = blocks.getBlockCount();
-      ByteBuffer bytes = blocks.nextBlock();
+      leftInBlock = blocks.rowsOfWholeBlock();
+      ByteBuffer bytes = blocks.take(leftInBlock);
       block =
           DecoderFactory.get()
               .binaryDecoder(
@@ -109,13 +115,45 @@ final class AvroFile implements FieldReader {
 
   /** Knows where each block ends, which the library notes only if it decodes the rows itself. */
   private static final class Blocks extends DataFileReader<Object> {
-    Blocks(Path file) throws IOException {
-      super(file.toFile(), new GenericDatumReader<>());
+    /** A block begins with two numbers: its rows and its bytes. */
+    private static final int MAX_START_BYTES = 20;
+
+    private final SeekableInput file;
+
+    Blocks(SeekableInput file) throws IOException {
+      super(file, new GenericDatumReader<>());
+      this.file = file;
     }
 
-    @Override
-    public ByteBuffer nextBlock() throws IOException {
-      ByteBuffer block = super.nextBlock();
+    /** Of the next block. The library takes one that is cut short for the end, or for the last. */
+    long rowsOfWholeBlock() throws IOException {
+      long resumeAt = file.tell();
+      byte[] start = new byte[MAX_START_BYTES];
+      file.seek(previousSync());
+      int length = Math.max(0, file.read(start, 0, start.length));
+      file.seek(resumeAt);
+      if (length < DataFileConstants.SYNC_SIZE) {
+        throw notWhole();
+      }
+      BinaryDecoder numbers = DecoderFactory.get().binaryDecoder(start, 0, length, null);
+      long rows = numbers.readLong();
+      long bytes = numbers.readLong();
+      long left = file.length() - previousSync() - length + numbers.inputStream().available();
+      if (rows < 0 || bytes < 0 || bytes > left - DataFileConstants.SYNC_SIZE) {
+        throw notWhole();
+      }
+      return rows;
+    }
+
+    private IOException notWhole() {
+      return new IOException("there is no whole block of rows at byte " + previousSync());
+    }
+
+    ByteBuffer take(long rows) throws IOException {
+      if (hasNext() != (rows > 0)) {
+        throw notWhole();
+      }
+      ByteBuffer block = rows > 0 ? nextBlock() : ByteBuffer.allocate(0);
       blockFinished();
       return block;
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
+import winnow.door.message.FieldNode;
 
 /** Records that are made from others, and pass on all that a subclass does not change. */
 abstract class ChangedRecords implements Records {
@@ -31,6 +32,11 @@ abstract class ChangedRecords implements Records {
   @Override
   public boolean hintsAtDecimalComma() {
     return source.hintsAtDecimalComma();
+  }
+
+  @Override
+  public @Nullable FieldNode root() {
+    return source.root();
   }
 
   @Override

@@ -41,6 +41,7 @@ final class CsvRecords implements Records {
   private final Deque<Line> ahead = new ArrayDeque<>();
   private final @Nullable Line header;
   private final List<String> names;
+  private final @Nullable OtherHeaders otherHeaders;
   private final int width;
   private final boolean spaced;
 
@@ -105,6 +106,8 @@ final class CsvRecords implements Records {
         header == null
             ? named
             : fitToRows(named, filled.stream().filter(line -> line.line() > headerLine).toList());
+    this.otherHeaders =
+        header == null || reading.allRows ? null : new OtherHeaders(header, reading.leavesOut());
     this.width = header != null ? names.size() : model == null ? 0 : model.cells().length;
     this.keyCells =
         table == null
@@ -212,7 +215,7 @@ final class CsvRecords implements Records {
       return next();
     }
     if (plain == null) {
-      plain = new PlainLines(rows, encoder, width, header == null ? null : names.getFirst());
+      plain = new PlainLines(rows, encoder, width, names);
     }
     scratch.truncate(0);
     long firstLine = 0;
@@ -242,7 +245,13 @@ final class CsvRecords implements Records {
           && !(allQuoted && width > 1)
           && hasTextKey(line, quoted || width == 1);
     }
-    if (header == null || !Arrays.equals(line.cells(), header.cells())) {
+    if (header == null) {
+      return true;
+    }
+    if (!Arrays.equals(line.cells(), header.cells())) {
+      if (otherHeaders != null) {
+        otherHeaders.refuse(line);
+      }
       return true;
     }
     if (headerFitsBytes && reading.allRows) {

@@ -19,13 +19,13 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
-import winnow.base.value.ValueErrors;
 import winnow.door.copy.RowScanner;
 import winnow.door.message.FieldNode;
 import winnow.door.message.FieldReader;
 import winnow.door.message.FieldValues;
 import winnow.door.message.FieldValues.Held;
 import winnow.door.message.FixFields;
+import winnow.door.message.FoundFields;
 import winnow.door.message.JsonFields;
 import winnow.door.message.Mapping;
 import winnow.rows.segment.Rows;
@@ -35,7 +35,6 @@ import winnow.rows.segment.Rows;
  * table's columns. Without a table, the first rows say which there are.
  */
 final class FieldRecords implements Records {
-  private static final int LINES_THAT_NAME_COLUMNS = 1000;
 
   private final Closeable file;
   private final DoubleSupplier progress;
@@ -43,7 +42,9 @@ final class FieldRecords implements Records {
   private final Mapping mapping;
   private final @Nullable Table table;
   private final FieldReader reader;
-  private final FieldValues values;
+  private final FieldNode root;
+  private final RowsBeforeFooter rows;
+  private final FoundFields.InFile found;
   private final Map<String, Integer> slots = new LinkedHashMap<>();
   private final Deque<Line> ahead = new ArrayDeque<>();
   private final BitSet used = new BitSet();
@@ -51,9 +52,16 @@ final class FieldRecords implements Records {
   private final ByteSink scratch = new ByteSink(0);
   private final List<String> names;
   private final int width;
+
+  /** How many slots the mapping or a schema named before any row did. */
+  private final int declared;
+
   private @Nullable PlainCells plain;
 
-  /** Whether {@link #values} hold a row that has not been handed on. */
+  /** Whether the current row has not been looked at. */
+  private boolean unseen;
+
+  /** Whether the current row is kept, and has not been handed on. */
   private boolean pending;
 
   private long leftOut;
@@ -62,6 +70,7 @@ final class FieldRecords implements Records {
       Function<FieldNode, FieldReader> opener,
       Closeable file,
       DoubleSupplier progress,
+      int footerRows,
       Reading reading,
       @Nullable Table table)
       throws IOException {
@@ -70,19 +79,21 @@ final class FieldRecords implements Records {
     this.reading = reading;
     this.table = table;
     mapping = reading.mapping();
-    values = new FieldValues(mapping);
+    found = new FoundFields.InFile(mapping);
     if (table != null) {
       table.fields().forEach(field -> slots.put(field.name(), slots.size()));
     }
-    reader =
-        opener.apply(
-            table == null
-                ? FieldNode.root(mapping, this::newSlot)
-                : FieldNode.root(mapping, table));
-    while (ahead.size() < LINES_THAT_NAME_COLUMNS && advance()) {
-      ahead.add(takeLine());
+    root = table == null ? FieldNode.root(mapping, this::newSlot) : FieldNode.root(mapping, table);
+    reader = opener.apply(root);
+    declared = slots.size();
+    rows = new RowsBeforeFooter(reader, root, footerRows);
+    unseen = rows.advance(true);
+    if (table == null) {
+      ahead.addAll(FileRows.first(() -> advance() ? takeLine(true) : null));
+    } else if (hasArrays() && advance()) {
+      ahead.add(takeLine(true));
     }
-    if (hasArrays()) {
+    if (hasArrays() && !ahead.isEmpty()) {
       width = ahead.getFirst().cells().length;
       Line header = reading.noHeader ? null : Headers.find(List.of(ahead.getFirst()), table);
       names = header == null ? List.of() : Headers.names(ahead.removeFirst());
@@ -109,33 +120,36 @@ final class FieldRecords implements Records {
     return reader instanceof JsonFields json && json.hasArrays();
   }
 
-  /** Has the next row that is kept in {@link #values}, if there is one. */
-  private boolean advance() throws IOException {
-    try {
-      while (!pending) {
-        values.clear();
-        if (!reader.next(values)) {
-          break;
-        }
-        values.noteNeededFields();
-        pending = values.isKept();
-        leftOut += pending ? 0 : 1;
-      }
-      values.requireRestIsObject();
-    } catch (WinnowException failure) {
-      boolean encoding = failure.state().equals(ValueErrors.BAD_ENCODING);
-      throw Problems.at(
-          "line " + reader.line(),
-          encoding ? Problems.of(failure.getMessage(), TextFile.SAY_ENCODING) : failure);
-    }
-    if (!pending) {
-      values.found().requireInSomeRow();
+  /** Goes to the next row, whether it is kept or not. */
+  private boolean advanceToAny(boolean withSkipped) throws IOException {
+    if (!unseen && !rows.advance(withSkipped)) {
+      found.requireInSomeRow();
+      root.requireKnownNumbers();
       return false;
     }
+    unseen = false;
+    try {
+      rows.values().requireFields(found);
+      return true;
+    } catch (WinnowException failure) {
+      throw Problems.at("line " + rows.line(), failure);
+    }
+  }
+
+  /** Stands on the next row that is kept, if there is one. */
+  private boolean advance() throws IOException {
+    while (!pending) {
+      if (!advanceToAny(false)) {
+        return false;
+      }
+      pending = rows.values().isKept();
+      leftOut += pending ? 0 : 1;
+    }
+    FieldValues values = rows.values();
     if (table != null && values.unknown() != null) {
       throw Problems.of(
           "line %d: table %s has no column \"%s\""
-              .formatted(reader.line(), table.name(), values.unknown()),
+              .formatted(rows.line(), table.name(), values.unknown()),
           "Its columns are "
               + Schema.names(table.fields())
               + ". --skip-unknown-columns leaves others out, and --map takes a column from any field.");
@@ -143,7 +157,9 @@ final class FieldRecords implements Records {
     return true;
   }
 
-  private Line takeLine() {
+  /** Unless the row is {@code toBeStored}, a value that no column could take is NULL. */
+  private Line takeLine(boolean toBeStored) {
+    FieldValues values = rows.values();
     pending = false;
     int count = hasArrays() ? values.width() : slots.size();
     @Nullable String[] cells = new String[count];
@@ -159,17 +175,28 @@ final class FieldRecords implements Records {
       }
       try {
         if (held != Held.NULL) {
+          if (toBeStored) {
+            weighQuotes(slot);
+          }
           values.restate(slot, kind(slot), reading.epoch);
           cells[slot] = TextFile.string(values.bytes(), values.from(slot), values.to(slot));
           given[slot] =
               held == Held.FLOAT ? Type.FLOAT4 : isNumber(held, slot) ? Type.NUMERIC : Type.TEXT;
         }
       } catch (WinnowException problem) {
-        throw Problems.at(
-            "line " + reader.line() + (hasArrays() ? "" : ", column " + name(slot)), problem);
+        if (toBeStored) {
+          throw Problems.at(
+              "line " + rows.line() + (hasArrays() ? "" : ", column " + name(slot)), problem);
+        }
       }
     }
-    return new Line(reader.line(), cells, given);
+    return new Line(rows.line(), cells, given);
+  }
+
+  private void weighQuotes(int slot) {
+    if (table != null && rows.values().held(slot) == Held.STRING && kind(slot).isNumber()) {
+      rows.values().weighQuotes(slot, table.key().contains(slot));
+    }
   }
 
   private String name(int slot) {
@@ -191,6 +218,7 @@ final class FieldRecords implements Records {
     if (table != null && !hasArrays()) {
       return table.fields().get(slot).type().kind();
     }
+    FieldValues values = rows.values();
     if (values.held(slot) == Held.FIX
         && TextFile.string(values.bytes(), values.from(slot), values.to(slot))
             .matches("\\d{8}-\\d\\d:\\d\\d.*")) {
@@ -205,7 +233,9 @@ final class FieldRecords implements Records {
     return table != null || hasArrays()
         ? names
         : IntStream.range(0, width)
-            .mapToObj(slot -> used.get(slot) || !isSkipped(slot) ? names.get(slot) : "")
+            .mapToObj(
+                slot ->
+                    used.get(slot) || (slot < declared && !isSkipped(slot)) ? names.get(slot) : "")
             .toList();
   }
 
@@ -228,6 +258,21 @@ final class FieldRecords implements Records {
   }
 
   @Override
+  public FieldNode root() {
+    return root;
+  }
+
+  @Override
+  public @Nullable WholeRow nextWhole() throws IOException {
+    if (hasArrays()) {
+      return Records.super.nextWhole();
+    }
+    return advanceToAny(true)
+        ? new WholeRow(takeLine(false), rows.values().isKept(), rows.values().skipped().values())
+        : null;
+  }
+
+  @Override
   public long leftOut() {
     return leftOut;
   }
@@ -237,7 +282,7 @@ final class FieldRecords implements Records {
     if (ahead.isEmpty() && !advance()) {
       return null;
     }
-    Line line = ahead.isEmpty() ? takeLine() : ahead.removeFirst();
+    Line line = ahead.isEmpty() ? takeLine(true) : ahead.removeFirst();
     if (line.cells().length == width) {
       return line;
     }
@@ -265,11 +310,11 @@ final class FieldRecords implements Records {
     PlainCells cells = plain == null ? new PlainCells(encoder, width) : plain;
     plain = cells;
     scratch.truncate(0);
-    long firstLine = reader.line();
+    long firstLine = rows.line();
     int count = 0;
     while (scratch.size() < PlainCells.BYTES_AT_ONCE
         && advance()
-        && reader.line() == firstLine + count
+        && rows.line() == firstLine + count
         && cells.writeRow(slot -> writePlain(slot, cells), scratch)) {
       pending = false;
       count++;
@@ -279,6 +324,7 @@ final class FieldRecords implements Records {
 
   private boolean writePlain(int slot, PlainCells cells) {
     RowEncoder.Source source = Objects.requireNonNull(cells.source(slot));
+    FieldValues values = rows.values();
     Held held = values.held(slot);
     if ((held == Held.FLOAT && source.needsExactFloats())
         || (held != Held.NOTHING && !used.get(slot))) {
@@ -290,6 +336,7 @@ final class FieldRecords implements Records {
     }
     Kind kind = source.field().type().kind();
     try {
+      weighQuotes(slot);
       values.restate(slot, kind, reading.epoch);
     } catch (WinnowException metAgainInItsLine) {
       return false;

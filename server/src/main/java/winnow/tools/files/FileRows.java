@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class FileRows implements PieceSource {
   private static final int ROWS_AT_ONCE = 4096;
   private static final int MAX_CHARS_AT_ONCE = 16 << 20;
 
-  private interface Source<T extends Rows> {
+  interface Source<T extends Rows> {
     @Nullable T next() throws IOException;
   }
 
@@ -35,17 +36,19 @@ final class FileRows implements PieceSource {
   }
 
   /** Null if there are no rows. The arguments are those of a {@link RowEncoder}. */
-  static @Nullable FileRows of(Records records, Table table, Reading reading, boolean guessed)
+  static @Nullable FileRows of(
+      Records records, Table table, Reading reading, Numbers numbers, Set<String> guessed)
       throws IOException {
-    List<Line> first = first(records);
+    List<Line> first = first(records::next);
     return first.isEmpty()
         ? null
-        : new FileRows(records, first, new RowEncoder(table, records, first, reading, guessed));
+        : new FileRows(
+            records, first, new RowEncoder(table, records, first, reading, numbers, guessed));
   }
 
   /** The rows from which types and the decimal mark are told. */
-  static List<Line> first(Records records) throws IOException {
-    return take(records::next, FIRST_ROWS);
+  static List<Line> first(Source<Line> lines) throws IOException {
+    return take(lines, FIRST_ROWS);
   }
 
   private static <T extends Rows> List<T> take(Source<T> source, int most) throws IOException {
@@ -70,6 +73,10 @@ final class FileRows implements PieceSource {
       }
     }
     return taken;
+  }
+
+  Numbers numbers() {
+    return encoder.numbers();
   }
 
   @Override

@@ -6,15 +6,17 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
 import java.util.Map;
 import java.util.TimeZone;
+import java.util.function.LongUnaryOperator;
 import winnow.base.row.WinnowException;
 
 /**
- * Reads the old dates of a Parquet file as its writer meant them. Hive, Spark 2, and later Sparks
- * in the mode LEGACY count the days before 15 October 1582 in the Julian calendar.
+ * Reads the old dates of a Parquet or Avro file as its writer meant them. Hive, Spark 2, and later
+ * Sparks in the mode LEGACY count the days before 15 October 1582 in the Julian calendar.
  *
  * @param days whether dates and ordinary timestamps are written so
  * @param int96 the same for timestamps of the type INT96
@@ -27,8 +29,8 @@ record LegacyCalendar(boolean days, boolean int96, boolean inUtc, boolean copied
   private static final LocalDate FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15);
   private static final int FIRST_YEAR_OF_AGREED_OFFSETS = 1900;
 
-  /** From the keys and values in a file's footer, and the library that it names. */
-  static LegacyCalendar of(Map<String, String> footer, String createdBy) {
+  /** From the keys and values in Parquet's footer or Avro's header. */
+  static LegacyCalendar of(Map<String, String> footer, boolean copied) {
     // The oldest Sparks give their schema, and no version.
     String version =
         String.valueOf(
@@ -36,17 +38,39 @@ record LegacyCalendar(boolean days, boolean int96, boolean inUtc, boolean copied
                 SPARK + "version",
                 footer.containsKey(SPARK + "sql.parquet.row.metadata") ? "2." : ""));
     boolean old =
-        version.matches("[12]\\..*") || "false".equals(footer.get("writer.date.proleptic"));
+        version.matches("[12]\\..*")
+            || "false"
+                .equals(
+                    footer.getOrDefault("writer.date.proleptic", footer.get("writer.proleptic")));
     String zone = footer.getOrDefault(SPARK + "timeZone", footer.get("writer.time.zone"));
     return new LegacyCalendar(
         old || footer.containsKey(SPARK + "legacyDateTime"),
         old || version.startsWith("3.0.") || footer.containsKey(SPARK + "legacyINT96"),
         zone != null && zone.matches("(Etc/)?(UTC|GMT)|Z|\\+00:00"),
-        !createdBy.startsWith("parquet-mr"));
+        copied);
   }
 
   LocalDate date(LocalDate written) {
     return days ? relabelled(written) : written;
+  }
+
+  /** Turns the counts of one of Avro's logical types into those of SQL's calendar. */
+  LongUnaryOperator recounted(String logicalType) {
+    return switch (days ? logicalType : "") {
+      case "date" ->
+          day ->
+              day < FIRST_GREGORIAN_DAY.toEpochDay() && day == (int) day
+                  ? date(LocalDate.ofEpochDay(day)).toEpochDay()
+                  : day;
+      case "timestamp-millis" -> count -> recounted(count, ChronoUnit.MILLIS);
+      case "timestamp-micros" -> count -> recounted(count, ChronoUnit.MICROS);
+      default -> LongUnaryOperator.identity();
+    };
+  }
+
+  private long recounted(long count, ChronoUnit unit) {
+    Instant written = Instant.EPOCH.plus(count, unit);
+    return count + unit.between(written, time(written, false).toInstant(ZoneOffset.UTC));
   }
 
   /** In UTC. */
@@ -84,6 +108,6 @@ record LegacyCalendar(boolean days, boolean int96, boolean inUtc, boolean copied
   private static WinnowException refusal(String what) {
     return Problems.of(
         "the file is in the legacy calendar of Spark and Hive, and has " + what,
-        "Write it with spark.sql.parquet.datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED.");
+        "Write it with spark.sql.parquet.datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED, or for Avro spark.sql.avro.datetimeRebaseModeInWrite.");
   }
 }

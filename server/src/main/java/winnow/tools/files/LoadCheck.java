@@ -2,9 +2,12 @@ package winnow.tools.files;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
 import winnow.door.copy.Target;
+import winnow.door.message.FieldNode;
 
 /** Reads a load's files through before any row is sent, since a wrong row wins its key for good. */
 final class LoadCheck {
@@ -37,22 +41,31 @@ final class LoadCheck {
 
   private final Table table;
   private final Reading reading;
-  private final boolean guessed;
+  private final @Nullable Set<String> guessed;
   private final Progress progress;
   private final Trailers trailers;
+  private final WholeFiles wholeFiles;
+  private final Map<Input, Numbers.Known> decimalMarks = new HashMap<>();
   private final Summary summary;
   private final ClientMemory memory = ClientMemory.of(MEMORY_BYTES);
   private final Set<Integer> columnsInFiles = new HashSet<>();
   private ClosedPeriod closed = ClosedPeriod.NONE;
+  private @Nullable Path withCommas;
+
+  /** A number that was read with a point which nothing in its file shows, and that file. */
+  private @Nullable String withAssumedPoint;
+
   private long rows;
   private long leftOut;
 
-  LoadCheck(Table table, Reading reading, boolean guessed, Progress progress) {
+  /** If the load makes the table, {@code guessed} has the columns whose types no file gave. */
+  LoadCheck(Table table, Reading reading, @Nullable Set<String> guessed, Progress progress) {
     this.table = table;
     this.reading = reading;
     this.guessed = guessed;
     this.progress = progress;
     this.trailers = new Trailers(table.fields().size(), table.key());
+    this.wholeFiles = new WholeFiles(table, reading);
     this.summary = new Summary(table);
   }
 
@@ -62,9 +75,19 @@ final class LoadCheck {
 
   /** Throws unless the file has one reading, and the table would take all of its rows. */
   void read(Input input, @Nullable PieceSpool spool) throws IOException, SQLException {
-    List<Trailers.Doubt> doubts;
+    List<Trailers.Doubt> doubts = new ArrayList<>();
+    if (reading.leavesOut()) {
+      progress.show("checking " + input.name(), 0, rows);
+      WholeFiles.Findings whole = wholeFiles.read(input);
+      decimalMarks.put(input, whole.decimalMark());
+      doubts.addAll(whole.doubts());
+    }
     try (Records records = input.open(reading, table)) {
-      FileRows file = FileRows.of(records, table, reading, guessed);
+      FieldNode root = records.root();
+      if (guessed != null && root != null && !reading.mapping().rest().isEmpty()) {
+        root.expected().coverAllFields();
+      }
+      FileRows file = rows(input, records);
       if (file == null) {
         leftOut += records.leftOut();
         return;
@@ -96,12 +119,36 @@ final class LoadCheck {
           .filter(name -> !unused.contains(name))
           .map(table::indexOf)
           .forEach(columnsInFiles::add);
-      doubts = trailers.endFile(reading.lastIsRow());
+      // A total may also be of only the rows that are kept.
+      doubts.addAll(0, trailers.endFile(reading.lastIsRow()));
+      compareMarks(input, file.numbers());
     }
     if (!reading.allRows && !doubts.isEmpty()) {
       try (Records again = input.open(reading, table)) {
         QuotedRows.require(doubts, again);
       }
+    }
+  }
+
+  /** A file's rows, as they are checked and then sent. Null if it has none. */
+  @Nullable FileRows rows(Input input, Records records) throws IOException {
+    Numbers numbers =
+        new Numbers(reading, records, decimalMarks.getOrDefault(input, Numbers.Known.NOTHING));
+    return FileRows.of(records, table, reading, numbers, guessed == null ? Set.of() : guessed);
+  }
+
+  private void compareMarks(Input input, Numbers numbers) {
+    withCommas = numbers.hasComma() ? input.name() : withCommas;
+    if (numbers.assumed() != null) {
+      withAssumedPoint = "\"" + numbers.assumed() + "\" in " + input.name();
+    }
+    if (withCommas != null && withAssumedPoint != null) {
+      throw Problems.of(
+          withAssumedPoint
+              + " could have a thousands separator, since "
+              + withCommas
+              + " has decimal commas",
+          "Say --decimal-mark , if all the files have that mark. Otherwise load them one by one.");
     }
   }
 

@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
@@ -34,9 +35,6 @@ public final class Loader {
   private long sent;
   private long inDoubt;
 
-  /** Whether the table's types were guessed by this load. */
-  private boolean made;
-
   public Loader(Client client, Reading reading, Progress progress, PrintWriter out) {
     this.client = client;
     this.reading = reading;
@@ -57,9 +55,12 @@ public final class Loader {
     String bare = name.replaceFirst("^public\\.", "");
     Table known = find(bare);
     List<Input> inputs = Folders.inputs(paths, reading);
-    Table planned = known != null ? known : propose(bare, inputs.getFirst());
+    TableProposal plan =
+        known != null ? new TableProposal(known, Set.of()) : propose(bare, inputs.getFirst());
+    Table planned = plan.table();
     requireKey(planned, reading.key);
-    LoadCheck check = new LoadCheck(planned, reading, made, progress);
+    LoadCheck check =
+        new LoadCheck(planned, reading, known != null ? null : plan.guessed(), progress);
     check.refuse(closedPeriod(planned));
     forEach(inputs, input -> check.read(input, spool));
     forEach(inputs, Input::requireUnchanged);
@@ -72,7 +73,7 @@ public final class Loader {
     } else {
       Table table = known != null ? known : create(planned);
       Counts before = counts(table);
-      forEach(inputs, input -> send(input, table, spool == null ? null : spool.find(input)));
+      forEach(inputs, input -> send(input, table, check, spool == null ? null : spool.find(input)));
       report(table, before);
     }
     if (!reading.where.isEmpty()) {
@@ -129,9 +130,11 @@ public final class Loader {
     }
   }
 
-  private Table propose(String name, Input input) {
+  private TableProposal propose(String name, Input input) {
     try (Records records = input.open(reading, null)) {
-      Table proposed = TableProposal.of(name, records, FileRows.first(records), reading.key);
+      TableProposal proposal =
+          TableProposal.of(name, records, FileRows.first(records::next), reading.key);
+      Table proposed = proposal.table();
       if (proposed.key().isEmpty()) {
         throw new WinnowException(
             SqlState.UNDEFINED_TABLE,
@@ -139,8 +142,7 @@ public final class Loader {
                 .formatted(name, Schema.definition(proposed)),
             "Run that with a key, or load again with --key COLUMN,... to have it made.");
       }
-      made = records.type(0) == null;
-      return proposed;
+      return proposal;
     } catch (WinnowException | IOException | UncheckedIOException failure) {
       throw located(input.name(), failure);
     }
@@ -152,7 +154,7 @@ public final class Loader {
     return Objects.requireNonNull(find(proposed.name()));
   }
 
-  private void send(Input input, Table table, PieceSpool.@Nullable KeptFile kept)
+  private void send(Input input, Table table, LoadCheck check, PieceSpool.@Nullable KeptFile kept)
       throws IOException, SQLException {
     input.requireUnchanged();
     if (kept != null) {
@@ -160,7 +162,7 @@ public final class Loader {
       return;
     }
     try (Records records = input.open(reading, table)) {
-      FileRows rows = FileRows.of(records, table, reading, made);
+      FileRows rows = check.rows(input, records);
       if (rows != null) {
         sendPieces(input, table, rows);
       }

@@ -1,9 +1,11 @@
 package winnow.tools.files;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,12 +13,15 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
+import winnow.base.row.Kind;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.base.value.ByteSink;
 import winnow.door.message.FieldNode;
 import winnow.door.message.FieldPath;
 import winnow.door.message.FieldValues;
+import winnow.door.message.FoundFields;
 import winnow.door.message.Mapping;
 import winnow.rows.segment.Rows;
 
@@ -24,14 +29,22 @@ import winnow.rows.segment.Rows;
  * The rows of a file with fixed columns, CSV or Parquet, under {@code --map} and {@code --where}.
  */
 final class MappedRecords extends ChangedRecords {
+  private record Test(int cell, FieldNode field, List<String> wanted) {}
+
   private final List<String> names = new ArrayList<>();
 
   /** For each of the names, the source's cell. It begins with all of those, in their order. */
   private final List<Integer> cells = new ArrayList<>();
 
-  private final Map<Integer, FieldNode> tested = new HashMap<>();
+  /** The kind of column for each of the names whose bytes are {@linkplain #restates restated}. */
+  private final Map<Integer, Kind> restated = new HashMap<>();
+
+  private final List<Test> tests = new ArrayList<>();
+  private final Mapping mapping;
+  private final FieldNode root;
   private final FieldValues values;
   private final boolean onlyRenames;
+  private boolean headerChecked;
   private long leftOut;
 
   static Records of(Records source, Reading reading, @Nullable Table table) throws IOException {
@@ -39,7 +52,8 @@ final class MappedRecords extends ChangedRecords {
     try {
       return mapping.isByName()
           ? source
-          : new MappedRecords(source, mapping, table != null ? table : newColumns(source, reading));
+          : new MappedRecords(
+              source, mapping, table != null ? table : newColumns(source, reading), table != null);
     } catch (WinnowException failure) {
       source.close();
       throw failure;
@@ -83,10 +97,11 @@ final class MappedRecords extends ChangedRecords {
     return new Table(table.id(), table.name(), fields, table.key());
   }
 
-  private MappedRecords(Records source, Mapping mapping, Table table) {
+  private MappedRecords(Records source, Mapping mapping, Table table, boolean exists) {
     super(source);
-    values = new FieldValues(mapping);
-    FieldNode root = FieldNode.root(mapping, table);
+    this.mapping = mapping;
+    root = FieldNode.root(mapping, table);
+    values = new FieldValues(root);
     List<List<String>> paths =
         IntStream.range(0, source.names().size()).mapToObj(source::path).toList();
     if (paths.isEmpty()) {
@@ -109,14 +124,23 @@ final class MappedRecords extends ChangedRecords {
     names.addAll(Collections.nCopies(paths.size(), ""));
     IntStream.range(0, paths.size()).forEach(cells::add);
     for (int cell = 0; cell < paths.size(); cell++) {
-      for (int slot : root.at(paths.get(cell)).slots()) {
-        String column = table.fields().get(slot).name();
-        if (names.get(cell).isEmpty()) {
-          names.set(cell, column);
+      FieldNode field = root.at(paths.get(cell));
+      for (int slot : field.slots()) {
+        Field column = table.fields().get(slot);
+        int place = names.get(cell).isEmpty() ? cell : names.size();
+        if (place == cell) {
+          names.set(cell, column.name());
         } else {
-          names.add(column);
+          names.add(column.name());
           cells.add(cell);
         }
+        if (restates(source.type(cell), field)) {
+          restated.put(place, exists ? column.type().kind() : Kind.BYTEA);
+        }
+      }
+      List<String> wanted = mapping.where().get(new FieldPath(paths.get(cell), false));
+      if (wanted != null) {
+        tests.add(new Test(cell, field, wanted));
       }
     }
     for (FieldPath field : mapping.where().keySet()) {
@@ -125,9 +149,18 @@ final class MappedRecords extends ChangedRecords {
             "it has no field " + field + ", which --where tests",
             "Its fields are " + source.names() + ".");
       }
-      tested.put(paths.indexOf(field.names()), root.at(field.names()));
     }
-    onlyRenames = tested.isEmpty() && names.size() == paths.size();
+    onlyRenames = tests.isEmpty() && names.size() == paths.size();
+  }
+
+  /** Whether untyped bytes have uses that could spell them differently, and so come as a bytea. */
+  static boolean restates(@Nullable Type type, FieldNode field) {
+    return Type.BYTEA.equals(type) && (field.isTested() || field.slots().size() > 1);
+  }
+
+  @Override
+  public FieldNode root() {
+    return root;
   }
 
   @Override
@@ -149,28 +182,92 @@ final class MappedRecords extends ChangedRecords {
   public @Nullable Line next() throws IOException {
     for (Line line = source.next(); line != null; line = source.next()) {
       if (isKept(line)) {
-        Line mapped = new Line(line.line(), new String[cells.size()], new Type[cells.size()]);
-        for (int cell = 0; cell < cells.size(); cell++) {
-          mapped.cells()[cell] = line.cells()[cells.get(cell)];
-          mapped.given()[cell] = line.given()[cells.get(cell)];
-        }
-        return mapped;
+        return mapped(line, true);
       }
       leftOut++;
     }
     return null;
   }
 
+  @Override
+  public @Nullable WholeRow nextWhole() throws IOException {
+    Line line = source.next();
+    return line == null ? null : new WholeRow(mapped(line, false), isKept(line), List.of());
+  }
+
+  private Line mapped(Line line, boolean toBeStored) {
+    Line mapped = new Line(line.line(), new String[cells.size()], new Type[cells.size()]);
+    for (int place = 0; place < cells.size(); place++) {
+      int cell = cells.get(place);
+      String value = line.cells()[cell];
+      Kind kind = toBeStored ? restated.get(place) : null;
+      mapped.cells()[place] = value == null || kind == null ? value : bytesAs(kind, cell, value);
+      mapped.given()[place] = line.given()[cell];
+    }
+    for (Test test : tests) {
+      if (toBeStored && names.get(test.cell).isEmpty()) {
+        mapped.cells()[test.cell] = null;
+      }
+    }
+    return mapped;
+  }
+
+  private String bytesAs(@Nullable Kind target, int cell, String bytea) {
+    ByteSink text = new ByteSink(bytea.length());
+    ParquetColumn.writeBytes(
+        source.path(cell), HexFormat.of().parseHex(bytea, 2, bytea.length()), true, target, text);
+    return text.toString();
+  }
+
+  /** The first row that is kept also shows what all have and lack, since the columns are fixed. */
   private boolean isKept(Line line) {
     values.clear();
-    tested.forEach(
-        (cell, field) -> {
-          String value = line.cells()[cell];
-          if (value != null) {
-            values.putText(field, value);
-          }
-        });
-    return values.isKept();
+    for (Test test : tests) {
+      String value = line.cells()[test.cell];
+      if (value == null) {
+        values.putNull(test.field);
+      } else {
+        values.putText(
+            test.field, test.wanted.contains(value) ? value : asInOtherFormats(test.cell, value));
+      }
+    }
+    if (!values.isKept()) {
+      return false;
+    }
+    try {
+      if (!headerChecked) {
+        requireFields();
+      }
+      values.requireClearConditions();
+      return true;
+    } catch (WinnowException doubt) {
+      throw Problems.at("line " + line.line(), doubt);
+    }
+  }
+
+  private void requireFields() {
+    headerChecked = true;
+    for (int cell = 0; cell < source.names().size(); cell++) {
+      FieldNode field = root.at(source.path(cell));
+      if (!field.isTested() && !source.names().get(cell).isBlank()) {
+        values.enter(
+            root.at(
+                source
+                    .path(cell)
+                    .subList(0, Math.min(mapping.rest().size(), source.path(cell).size() - 1))));
+        values.putText(field, "");
+      }
+    }
+    values.requireFields(new FoundFields.InFile(mapping));
+  }
+
+  /** To a condition, bytes are their text, and a whole floating-point number has no fraction. */
+  private String asInOtherFormats(int cell, String value) {
+    Type type = source.type(cell);
+    if (type != null && type.kind().isFloat() && Double.parseDouble(value) % 1 == 0) {
+      return new BigDecimal(value).toBigInteger().toString();
+    }
+    return Type.BYTEA.equals(type) ? bytesAs(null, cell, value) : value;
   }
 
   @Override

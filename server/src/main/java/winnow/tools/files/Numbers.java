@@ -8,6 +8,7 @@ import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.door.copy.Doubts;
+import winnow.door.copy.KeyCheck;
 
 /**
  * Restates one file's numbers without separators. A file has one decimal mark: the user's, or the
@@ -17,10 +18,6 @@ import winnow.door.copy.Doubts;
 final class Numbers {
   private static final Pattern WITH_POINT = written(",", "\\.");
   private static final Pattern WITH_COMMA = written(".", ",");
-  private static final Pattern FROM_FLOAT =
-      Pattern.compile("-?\\d{1,40}(?:\\.0|(?:\\.\\d{1,40})?[eE]\\+?\\d{1,3})");
-  private static final BigDecimal FIRST_INEXACT_DOUBLE = BigDecimal.valueOf(1L << 53);
-  private static final int DIGITS_SHOWN_WHOLE = 11;
   private static final String SAY_WHICH =
       "Say --decimal-mark . or --decimal-mark , for the whole file.";
 
@@ -30,13 +27,23 @@ final class Numbers {
   /** Never changes once it is known. */
   private volatile char mark;
 
-  /** Whether the mark is a point only because a number such as 1.234 has been read so. */
-  private boolean assumed;
+  /** The number, such as 1.234, for whose sake alone the mark is a point. */
+  private @Nullable String assumed;
 
-  Numbers(Reading reading, boolean commaLikely) {
+  /**
+   * What is known of a file's decimal mark before its numbers are read.
+   *
+   * @param mark 0 if nothing has shown it
+   * @param commaLikely whether a point must then not be assumed
+   */
+  record Known(char mark, boolean commaLikely) {
+    static final Known NOTHING = new Known((char) 0, false);
+  }
+
+  Numbers(Reading reading, Records file, Known known) {
     this.round = reading.round;
-    this.commaLikely = commaLikely;
-    this.mark = reading.decimalMark == null ? 0 : reading.decimalMark;
+    this.commaLikely = known.commaLikely || file.hintsAtDecimalComma();
+    this.mark = reading.decimalMark == null ? known.mark : reading.decimalMark;
   }
 
   private static Pattern written(String separator, String mark) {
@@ -47,11 +54,29 @@ final class Numbers {
   /** Notes the mark if this number has only one reading. */
   void learn(String value) {
     if (mark == 0) {
-      boolean point = WITH_POINT.matcher(value).matches();
-      if (point != WITH_COMMA.matcher(value).matches()) {
-        mark = point ? '.' : ',';
-      }
+      mark = markOf(value);
     }
+  }
+
+  /** The only decimal mark that a value can be read with, or else 0. */
+  static char markOf(String value) {
+    if (value.indexOf('.') < 0 && value.indexOf(',') < 0) {
+      return 0;
+    }
+    int decimals = plainDecimals(value);
+    if (decimals >= 0 && decimals != 3) {
+      return '.';
+    }
+    boolean point = WITH_POINT.matcher(value).matches();
+    return point == WITH_COMMA.matcher(value).matches() ? 0 : point ? '.' : ',';
+  }
+
+  boolean hasComma() {
+    return mark == ',';
+  }
+
+  @Nullable String assumed() {
+    return assumed;
   }
 
   /** Whether {@link #clean} leaves it as it is, now and later. Safe from any thread. */
@@ -75,15 +100,12 @@ final class Numbers {
     int decimals = plainDecimals(value);
     int scale = scale(type);
     if (!type.kind().isFloat() && (given == null || !given.kind().isFloat())) {
-      refuseIfShortened(value);
-      if (key && (decimals < 0 || (decimals == 1 && scale == 0))) {
-        refuseIfFromFloat(value);
-      }
+      Doubts.refuseIfShortened(value);
     }
     if (!isNumber(given) && scale == 0 && decimals == 3) {
       // In a column of whole numbers, 1.000 is as likely a thousand.
       learn(value);
-      if ((mark == 0 || assumed) && WITH_COMMA.matcher(value).matches()) {
+      if ((mark == 0 || assumed != null) && WITH_COMMA.matcher(value).matches()) {
         throw twoReadings(value);
       }
     }
@@ -129,8 +151,21 @@ final class Numbers {
     // Once 1.234 has been read with a point, a later 1,5 contradicts it.
     if (mark == 0 && parts.group(3) != null) {
       mark = '.';
-      assumed = true;
+      assumed = value;
     }
+    return joined(parts);
+  }
+
+  /** A number without its separators, or any other value as it is. */
+  static String plain(String value, char mark) {
+    if (mark != ',' && plainDecimals(value) >= 0) {
+      return value;
+    }
+    Matcher parts = (mark == ',' ? WITH_COMMA : WITH_POINT).matcher(value);
+    return parts.matches() ? joined(parts) : value;
+  }
+
+  private static String joined(Matcher parts) {
     String sign = parts.group(1).isEmpty() || parts.group(1).equals("+") ? "" : "-";
     return sign
         + parts.group(2).replaceAll("\\D", "")
@@ -160,25 +195,6 @@ final class Numbers {
     return scale == 0 && number.scale() > -Type.MAX_STORED_DIGITS ? number.toPlainString() : plain;
   }
 
-  static void refuseIfShortened(String value) {
-    if (Doubts.isShortened(value)) {
-      throw Problems.of(
-          "\"" + value + "\" looks like a number that a spreadsheet has shortened",
-          "Its digits are lost. Save the column as text.");
-    }
-  }
-
-  /** Programs print a double as 5.601260381e+18 or 9007199254740992.0, without its last digits. */
-  private static void refuseIfFromFloat(String value) {
-    if (FROM_FLOAT.matcher(value).matches()) {
-      BigDecimal number = new BigDecimal(value);
-      if (number.abs().compareTo(FIRST_INEXACT_DOUBLE) >= 0
-          || (number.scale() < 0 && number.precision() - number.scale() > DIGITS_SHOWN_WHOLE)) {
-        throw inexact(value);
-      }
-    }
-  }
-
   /** Refuses a float whose neighbours lie further apart than those of the column's values. */
   static void requireExact(String value, Type given, Type column) {
     double gap =
@@ -186,13 +202,7 @@ final class Numbers {
             ? Math.ulp(Float.parseFloat(value))
             : Math.ulp(Double.parseDouble(value));
     if (column.kind().isText() || gap > Math.pow(10, -Math.max(0, scale(column)))) {
-      throw inexact(value);
+      throw KeyCheck.inexact(value);
     }
-  }
-
-  static WinnowException inexact(String value) {
-    return Problems.of(
-        "\"" + value + "\" is a floating-point number, which may have lost digits",
-        "Different keys could have become one. Write the column as whole numbers, decimals or text.");
   }
 }

@@ -185,7 +185,7 @@ final class ParquetColumn {
       return false;
     }
     if (isBytes) {
-      writeBytes(group.getBinary(place), target, out);
+      writeBytes(path(), group.getBinary(place), type.kind() == Kind.BYTEA, target, out);
     } else {
       printer.write(group, out);
     }
@@ -193,20 +193,21 @@ final class ParquetColumn {
   }
 
   /** Many programs write text as bytes, without saying that it is text. */
-  private void writeBytes(byte[] bytes, @Nullable Kind target, ByteSink out) {
-    boolean untyped = type.kind() == Kind.BYTEA;
+  static void writeBytes(
+      List<String> path, byte[] bytes, boolean untyped, @Nullable Kind target, ByteSink out) {
     if (untyped && target == Kind.UUID && bytes.length == UUID_BYTES) {
       out.putText(HexFormat.of().formatHex(bytes));
-    } else if (target == null || (untyped && target == Kind.BYTEA)) {
+    } else if (untyped && target == Kind.BYTEA) {
       out.putText("\\x" + HexFormat.of().formatHex(bytes));
     } else {
       try {
-        if (!isAscii(bytes)) {
+        if (target != null && !isAscii(bytes)) {
           Texts.countCharacters(bytes, 0, bytes.length);
         }
       } catch (WinnowException notText) {
         throw Problems.at(
-            "column " + name() + ": " + Bytes.quoted(bytes, 0, bytes.length), notText);
+            "column " + String.join(".", path) + ": " + Bytes.quoted(bytes, 0, bytes.length),
+            notText);
       }
       out.put(bytes);
     }

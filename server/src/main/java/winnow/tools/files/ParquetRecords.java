@@ -108,7 +108,9 @@ final class ParquetRecords implements Records {
     this.targets = new Kind[types.length];
     for (int i = 0; i < types.length; i++) {
       FieldNode field = root.at(columns.get(i).path());
-      if (table != null && !field.slots().isEmpty()) {
+      if (MappedRecords.restates(types[i], field)) {
+        targets[i] = Kind.BYTEA;
+      } else if (table != null && !field.slots().isEmpty()) {
         Type target = table.fields().get(field.slots().getFirst()).type();
         targets[i] = target.kind();
         fitting[i] = columns.get(i).fits(target);
@@ -123,7 +125,7 @@ final class ParquetRecords implements Records {
     LegacyCalendar calendar =
         LegacyCalendar.of(
             reader.getFileMetaData().keyValueMetadata(),
-            String.valueOf(reader.getFileMetaData().createdBy()));
+            !String.valueOf(reader.getFileMetaData().createdBy()).startsWith("parquet-mr"));
     List<ParquetColumn> readable = new ArrayList<>();
     for (ColumnSchema column : reader.getFileSchema().getColumns()) {
       List<String> path = column.fieldPath().elements();

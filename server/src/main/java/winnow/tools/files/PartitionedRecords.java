@@ -14,10 +14,12 @@ import winnow.base.value.ByteSink;
 import winnow.base.value.ValueReader;
 import winnow.base.value.ValueWriter;
 import winnow.door.message.ColumnNames;
+import winnow.door.message.FieldNode;
 
 /** A file's rows, with the values that the names of its folders give. */
 final class PartitionedRecords extends ChangedRecords {
-  private record Constant(String folder, int cell, @Nullable String value, Type type) {}
+  private record Constant(
+      String folder, int cell, @Nullable String value, Type type, boolean tested) {}
 
   private final Reading reading;
   private final List<String> names;
@@ -29,7 +31,15 @@ final class PartitionedRecords extends ChangedRecords {
       throws IOException {
     super(source);
     this.reading = reading;
-    this.first = source.next();
+    FieldNode root = source.root();
+    if (root != null && table != null) {
+      root.expected()
+          .keepOnly(
+              name ->
+                  folders.stream()
+                      .noneMatch(folder -> folder.column(table) == table.indexOf(name)));
+    }
+    this.first = source.names().isEmpty() ? source.next() : null;
     this.names =
         new ArrayList<>(
             source.names().isEmpty() && first != null
@@ -49,7 +59,12 @@ final class PartitionedRecords extends ChangedRecords {
         names.add(folder.name());
       }
       Type type = table == null || column < 0 ? Type.TEXT : table.fields().get(column).type();
-      constants.add(new Constant(folder.folder(), cell, folder.value(reading), type));
+      boolean tested =
+          reading.mapping().where().keySet().stream()
+              .anyMatch(
+                  field ->
+                      ColumnNames.plain(field.toString()).equals(ColumnNames.plain(folder.name())));
+      constants.add(new Constant(folder.folder(), cell, folder.value(reading), type, tested));
     }
   }
 
@@ -83,16 +98,43 @@ final class PartitionedRecords extends ChangedRecords {
   public @Nullable Line next() throws IOException {
     Line line = first != null ? first : source.next();
     first = null;
-    if (line == null) {
-      return null;
+    return line == null ? null : withConstants(line);
+  }
+
+  /** Without the folders' values, which are no part of the file. */
+  @Override
+  public @Nullable WholeRow nextWhole() throws IOException {
+    WholeRow row = first != null ? new WholeRow(first, true, List.of()) : source.nextWhole();
+    first = null;
+    if (row != null && !row.kept()) {
+      constants.forEach(constant -> requireOwnValue(row.line(), constant));
     }
+    return row;
+  }
+
+  private void requireOwnValue(Line leftOut, Constant constant) {
+    if (constant.tested()
+        && constant.value() != null
+        && (constant.cell() >= leftOut.cells().length
+            || leftOut.cells()[constant.cell()] == null)) {
+      throw Problems.of(
+          "--where tests %s, which line %d has only from its folder %s"
+              .formatted(names.get(constant.cell()), leftOut.line(), constant.folder()),
+          "Name the folders that you want instead.");
+    }
+  }
+
+  private Line withConstants(Line line) {
     @Nullable String[] cells = Arrays.copyOf(line.cells(), names.size());
     @Nullable Type[] given = Arrays.copyOf(line.given(), names.size());
     for (Constant constant : constants) {
       String own = cells[constant.cell()];
       if (own == null) {
         cells[constant.cell()] = constant.value();
-        given[constant.cell()] = constant.type().kind().isNumber() ? Type.NUMERIC : Type.TEXT;
+        // Its point is one whatever the file's decimal mark, but its 007 may be an identifier.
+        boolean decimal =
+            constant.type().kind().isNumber() && String.valueOf(constant.value()).contains(".");
+        given[constant.cell()] = decimal ? Type.NUMERIC : Type.TEXT;
       } else if (!agrees(own, constant)) {
         throw Problems.of(
             "line %d has \"%s\" for %s, but lies in the folder %s"

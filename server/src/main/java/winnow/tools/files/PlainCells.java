@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.value.ByteSink;
+import winnow.door.copy.KeyCheck;
 
 /** Writes values in COPY's text form without making strings, if they need no restating. */
 final class PlainCells {
@@ -39,6 +40,10 @@ final class PlainCells {
    */
   boolean write(
       RowEncoder.Source source, byte[] bytes, int from, int to, boolean isNumber, ByteSink out) {
+    KeyCheck key = source.keyCheck();
+    if (key != null && !key.isOrdinary(bytes, from, to)) {
+      return false;
+    }
     if (!source.field().type().kind().isText()) {
       value.bytes = bytes;
       value.from = from;

@@ -2,7 +2,7 @@ package winnow.tools.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import winnow.base.value.ByteSink;
 import winnow.door.copy.Doubts;
 
@@ -15,17 +15,22 @@ final class PlainLines {
   private final RowEncoder encoder;
   private final PlainCells cells;
   private final int width;
-  private final byte @Nullable [] firstName;
+  private final byte[][] names;
 
   /**
-   * Rows have {@code width} values. One that starts with {@code firstName} may be a header again.
+   * Rows have {@code width} values. One that starts with any of the {@code names} may be a header
+   * again.
    */
-  PlainLines(ScannedRows row, RowEncoder encoder, int width, @Nullable String firstName) {
+  PlainLines(ScannedRows row, RowEncoder encoder, int width, List<String> names) {
     this.row = row;
     this.encoder = encoder;
     this.cells = new PlainCells(encoder, width);
     this.width = width;
-    this.firstName = firstName == null ? null : firstName.getBytes(UTF_8);
+    this.names =
+        names.stream()
+            .filter(name -> !name.isEmpty())
+            .map(name -> name.getBytes(UTF_8))
+            .toArray(byte[][]::new);
   }
 
   /** Returns false, having written nothing, to decline the current row. */
@@ -42,7 +47,16 @@ final class PlainLines {
     while (first < width && row.isNull(first)) {
       first++;
     }
-    return first == width || isDoubtful(first) || (firstName != null && row.is(0, firstName));
+    return first == width || isDoubtful(first) || startsWithName();
+  }
+
+  private boolean startsWithName() {
+    for (byte[] name : names) {
+      if (row.is(0, name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isDoubtful(int cell) {

@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
 import winnow.door.copy.Target;
 import winnow.door.message.FieldReader;
 import winnow.door.message.FieldValues;
@@ -41,7 +42,10 @@ final class ProtobufFile implements FieldReader {
             : Base64.getEncoder().encodeToString(bytes);
     Descriptor type = ProtoFiles.message(text, reading.message);
     return file.fields(
-        root -> new ProtobufFile(file.text(), new ProtobufFields(type, root)), reading, table);
+        root -> new ProtobufFile(file.text(), new ProtobufFields(type, root)),
+        reading.footerLines(),
+        reading,
+        table);
   }
 
   @Override
@@ -53,13 +57,22 @@ final class ProtobufFile implements FieldReader {
     in.resetSizeCounter();
     int length = in.readRawVarint32();
     if (length == 0) {
-      throw Problems.of(
-          MessageFields.NO_ROW, "Each message must follow its length, written as a varint.");
+      into.markAsDamaged(
+          Problems.of(
+              MessageFields.NO_ROW, "Each message must follow its length, written as a varint."));
+      return true;
     }
     if (length > Target.MAX_ROW_BYTES) {
       throw Target.tooLarge("message", Target.MAX_ROW_BYTES);
     }
-    return fields.open(in.readRawBytes(length), 0).next(into);
+    byte[] message = in.readRawBytes(length);
+    try {
+      fields.open(message, 0).next(into);
+    } catch (WinnowException misfit) {
+      // It may be the footer, which can be of another type.
+      into.markAsDamaged(misfit);
+    }
+    return true;
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -42,12 +43,14 @@ final class QuotedRows {
   static void require(List<Doubt> doubts, Records records) throws IOException {
     Set<Long> numbers = lines(doubts);
     Map<Long, Line> doubted = new HashMap<>();
+    Set<Long> withSeveralRows = new HashSet<>();
     BitSet bare = new BitSet();
     long rows = 0;
-    for (Line line = records.next(); line != null; line = records.next()) {
+    for (Records.WholeRow row = records.nextWhole(); row != null; row = records.nextWhole()) {
+      Line line = row.line();
       rows++;
-      if (numbers.contains(line.line())) {
-        doubted.put(line.line(), line);
+      if (numbers.contains(line.line()) && doubted.put(line.line(), line) != null) {
+        withSeveralRows.add(line.line());
       }
       for (int cell = 0; cell < line.cells().length; cell++) {
         if (line.cells()[cell] != null && line.given()[cell] == null) {
@@ -55,6 +58,7 @@ final class QuotedRows {
         }
       }
     }
+    doubted.keySet().removeAll(withSeveralRows);
     if (rows == 1) {
       // A lone row has no others to differ from.
       bare.set(0, records.names().size());
@@ -62,7 +66,7 @@ final class QuotedRows {
     for (Doubt doubt : doubts) {
       Line line = doubted.get(doubt.line());
       if (line == null || !isMarked(line, bare)) {
-        String values = line == null ? "" : String.join(",", Headers.names(line));
+        String values = line == null ? doubt.text() : String.join(",", Headers.names(line));
         throw Problems.of(
             "line %d could be a trailer, a total or an opening record, since %s: %s"
                 .formatted(doubt.line(), doubt.reason(), shown(values)),

@@ -124,7 +124,7 @@ public final class Reading {
 
   @Option(
       names = "--decimal-strings",
-      description = "In Debezium's JSON without schemas, decimals in quotes are not Base64.")
+      description = "In JSON, numbers in quotes are digits, and never Base64.")
   boolean decimalStrings;
 
   @Option(
@@ -190,6 +190,11 @@ public final class Reading {
   /** Whether a file's fields that no column takes are left out. */
   boolean skipsUnknownFields() {
     return skipUnknownColumns || !map.isEmpty();
+  }
+
+  /** Whether some of a file's rows or values may not reach the table. */
+  boolean leavesOut() {
+    return skipsUnknownFields() || !where.isEmpty();
   }
 
   void requireValid() {

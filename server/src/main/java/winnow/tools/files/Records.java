@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
+import winnow.door.message.FieldNode;
+import winnow.door.message.SkippedFields;
 
 /** The rows of a file, each value as text. */
 interface Records extends Closeable {
@@ -24,6 +26,14 @@ interface Records extends Closeable {
    */
   record Line(long line, @Nullable String[] cells, @Nullable Type[] given) implements Rows {}
 
+  /**
+   * A row before anything is left out.
+   *
+   * @param kept whether it meets the conditions of {@code --where}
+   * @param skipped its values that have no cell
+   */
+  record WholeRow(Line line, boolean kept, List<SkippedFields.Value> skipped) {}
+
   /** The columns' names as the file spells them; none if the file goes by position. */
   List<String> names();
 
@@ -39,6 +49,11 @@ interface Records extends Closeable {
 
   default boolean hintsAtDecimalComma() {
     return false;
+  }
+
+  /** What the mapping wants of the rows, if they go through one. */
+  default @Nullable FieldNode root() {
+    return null;
   }
 
   /** Whether it cannot have a trailer, as when it says that Winnow wrote it. */
@@ -57,6 +72,12 @@ interface Records extends Closeable {
   }
 
   @Nullable Line next() throws IOException;
+
+  /** The next row, even if it is left out. One reading uses either only this, or never. */
+  default @Nullable WholeRow nextWhole() throws IOException {
+    Line line = next();
+    return line == null ? null : new WholeRow(line, true, List.of());
+  }
 
   /** The next row, or several if the format can tell that {@code encoder} would only copy them. */
   default @Nullable Rows next(RowEncoder encoder) throws IOException {

@@ -2,6 +2,7 @@ package winnow.tools.files;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -11,7 +12,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.Texts;
-import winnow.door.copy.Doubts;
+import winnow.door.copy.KeyCheck;
 import winnow.tools.files.Records.Line;
 
 /** Matches one file's columns with a table's, and writes its rows in COPY's text form. */
@@ -20,9 +21,13 @@ final class RowEncoder {
   private static final String ESCAPED = "\\\t\n\r";
   private static final String ESCAPES = "\\tnr";
 
-  record Source(int cell, Field field, boolean key, Spellings spellings) {
+  record Source(int cell, Field field, @Nullable KeyCheck keyCheck, Spellings spellings) {
+    boolean key() {
+      return keyCheck != null;
+    }
+
     boolean needsExactFloats() {
-      return key || field.type().kind().isInteger();
+      return key() || field.type().kind().isInteger();
     }
   }
 
@@ -31,10 +36,16 @@ final class RowEncoder {
   private final Reading reading;
   private final Numbers numbers;
 
-  /** The types are {@code guessed} if this load made the table from a file that gives none. */
-  RowEncoder(Table table, Records records, List<Line> first, Reading reading, boolean guessed) {
+  /** The {@code guessed} columns are those whose types this load has told from their values. */
+  RowEncoder(
+      Table table,
+      Records records,
+      List<Line> first,
+      Reading reading,
+      Numbers numbers,
+      Set<String> guessed) {
     this.reading = reading;
-    this.numbers = new Numbers(reading, records.hintsAtDecimalComma());
+    this.numbers = numbers;
     List<String> names =
         records.names().isEmpty() ? byPosition(table, first.getFirst()) : records.names();
     for (int cell = 0; cell < names.size(); cell++) {
@@ -74,7 +85,7 @@ final class RowEncoder {
     return names;
   }
 
-  private void match(Table table, List<String> names, int cell, boolean guessed) {
+  private void match(Table table, List<String> names, int cell, Set<String> guessed) {
     String name = names.get(cell);
     int column = Headers.column(table, name);
     if (column >= 0) {
@@ -88,7 +99,12 @@ final class RowEncoder {
         }
       }
       boolean key = table.key().contains(column);
-      sources.add(new Source(cell, field, key, Spellings.of(field.type(), key, guessed, reading)));
+      sources.add(
+          new Source(
+              cell,
+              field,
+              key ? new KeyCheck(field.type(), reading.keysAreNumbers) : null,
+              Spellings.of(key, guessed.contains(field.name()))));
     } else if (!reading.skipsUnknownFields()) {
       if (!name.isBlank()) {
         throw Problems.of(
@@ -108,6 +124,10 @@ final class RowEncoder {
   /** Where a cell goes, if anywhere. */
   @Nullable Source source(int cell) {
     return sources.stream().filter(source -> source.cell() == cell).findAny().orElse(null);
+  }
+
+  Numbers numbers() {
+    return numbers;
   }
 
   boolean skipsUnknown() {
@@ -175,12 +195,6 @@ final class RowEncoder {
     if (given != null && given.kind().isFloat() && source.needsExactFloats()) {
       Numbers.requireExact(cell, given, field.type());
     }
-    if (text && source.key() && given == null) {
-      Numbers.refuseIfShortened(cell);
-      if (Doubts.isLargeDouble(cell)) {
-        throw Numbers.inexact(cell);
-      }
-    }
     String value = asItIs ? cell : cell.strip();
     if (kind.isTime()) {
       value = Dates.clean(value, kind, reading);
@@ -189,6 +203,16 @@ final class RowEncoder {
       if (!Numbers.isNumber(given) || source.spellings() == Spellings.GUESSED_KEY) {
         source.spellings().require(cell);
       }
+    }
+    if (source.keyCheck != null && (given == null || !given.kind().isFloat())) {
+      byte[] written = Texts.utf8(cell);
+      source.keyCheck.require(
+          written,
+          0,
+          written.length,
+          given == null
+              ? KeyCheck.Written.BARE
+              : Numbers.isNumber(given) ? KeyCheck.Written.AS_NUMBER : KeyCheck.Written.AS_TEXT);
     }
     byte[] bytes = Texts.utf8(value);
     escape(bytes, 0, bytes.length, out);

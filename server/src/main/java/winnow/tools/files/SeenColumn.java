@@ -20,6 +20,13 @@ final class SeenColumn {
   private int prefix;
   private boolean prefixesDiffer;
 
+  /** One that so many rows have lacked. */
+  static SeenColumn emptyIn(long rows) {
+    SeenColumn column = new SeenColumn();
+    column.byTraits[0] = rows;
+    return column;
+  }
+
   void add(SeenValue value) {
     byTraits[value.traits()]++;
     if (!value.isEmpty()) {
@@ -94,6 +101,21 @@ final class SeenColumn {
     return !mayBeRandom
         && (differsIn(SeenValue.LETTER, value, share)
             || (!value.has(SeenValue.DIGIT) && differsIn(SeenValue.DIGIT, value, share)));
+  }
+
+  /** Whether all but this share of the values have digits, and no space. */
+  boolean hasOnlyCodes(double share) {
+    long others = 0;
+    for (int traits = 1; traits < byTraits.length; traits++) {
+      others +=
+          (traits & (SeenValue.DIGIT | SeenValue.SPACE)) == SeenValue.DIGIT ? 0 : byTraits[traits];
+    }
+    return filled > 0 && others <= share * filled;
+  }
+
+  /** As {@code QXKPZM} among {@code 7HG2KD} and {@code B93MXA}. */
+  boolean couldBeRandomCode(SeenValue value) {
+    return prefixesDiffer && shortest == longest && value.length() == longest;
   }
 
   /** As {@code END} among {@code rent} and {@code food}: in any trait, or in its length. */

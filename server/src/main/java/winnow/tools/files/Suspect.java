@@ -153,6 +153,9 @@ final class Suspect {
             || any(column -> column != key && isFigureAmongWords(column)))) {
       return true;
     }
+    if (several && isCaption(key)) {
+      return true;
+    }
     if (several ? isOdd(key) && lacksAmounts(key) && holdsCount() : statesNoRows(key)) {
       return true;
     }
@@ -162,7 +165,9 @@ final class Suspect {
     if (several && isOdd(key) && values[key].has(SeenValue.SPACE) && statesCount(key)) {
       return true;
     }
-    if (isAlone(key) && (isOdd(key) ? several : isWord(key) && others.rows() >= SeenColumn.MANY)) {
+    if (isAlone(key)
+        && !isSparseRow(key)
+        && (isOdd(key) ? several : isWord(key) && others.rows() >= SeenColumn.MANY)) {
       return true;
     }
     if (match.isAtLeast(Match.BEYOND_CHANCE)
@@ -215,7 +220,35 @@ final class Suspect {
   }
 
   private boolean isLabel(int key) {
-    return (seen(key).isOtherKind(values[key], share) && !counts(key)) || namesTotals(key);
+    return isOtherKind(key) || namesTotals(key);
+  }
+
+  private boolean isOtherKind(int key) {
+    return seen(key).isOtherKind(values[key], share) && !isNextInSeries(key);
+  }
+
+  /** Counting reaches 0000 and 9999 too, which elsewhere fill a trailer's key. */
+  private boolean isNextInSeries(int key) {
+    return counts(key)
+        || (values[key].has(SeenValue.FILLER) && values[key].stepsFrom(neighbour[key]) == 1);
+  }
+
+  /** As SALDO, Balance 31 May or 99999 after B1 and B2. Nothing else tells a balance from a row. */
+  private boolean isCaption(int key) {
+    SeenValue value = values[key];
+    boolean isCode = value.has(SeenValue.DIGIT) && !value.has(SeenValue.FILLER);
+    boolean isPhrase = value.has(SeenValue.SPACE) && seen(key).hasOnlyCodes(share);
+    return (isPhrase || (!isCode && isOtherKind(key) && !seen(key).couldBeRandomCode(value)))
+        && !repeats(key)
+        && others.key().stream().noneMatch(other -> other != key && numbersARow(other));
+  }
+
+  /** Whether its key has digits and the rows' letters, and it lacks only what many rows lack. */
+  private boolean isSparseRow(int key) {
+    return values[key].has(SeenValue.DIGIT)
+        && !values[key].has(SeenValue.SPACE)
+        && !seen(key).hasOtherPrefix(values[key])
+        && !any(column -> isGap(column) && seen(column).isFilled(RARE_SHARE));
   }
 
   private boolean namesTotals(int column) {
@@ -223,7 +256,7 @@ final class Suspect {
   }
 
   private boolean isOdd(int key) {
-    return (seen(key).isOtherForm(values[key], share) && !counts(key))
+    return (seen(key).isOtherForm(values[key], share) && !isNextInSeries(key))
         || seen(key).hasOtherPrefix(values[key]);
   }
 

@@ -2,8 +2,10 @@ package winnow.tools.files;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import winnow.base.row.Field;
@@ -14,8 +16,12 @@ import winnow.base.value.Times;
 import winnow.door.message.ColumnNames;
 import winnow.tools.files.Records.Line;
 
-/** A table that fits a file's first rows. Only the user knows the key. */
-final class TableProposal {
+/**
+ * A table that fits a file's first rows. Only the user knows the key.
+ *
+ * @param guessed the columns whose types the file does not give
+ */
+record TableProposal(Table table, Set<String> guessed) {
   private static final String DATE = "\\d{4}-\\d\\d-\\d\\d";
   private static final String TIMESTAMP = DATE + "[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?";
 
@@ -26,9 +32,7 @@ final class TableProposal {
 
   private static final int SPARE_DIGITS = 3;
 
-  private TableProposal() {}
-
-  static Table of(String name, Records records, List<Line> rows, List<String> keyNames) {
+  static TableProposal of(String name, Records records, List<Line> rows, List<String> keyNames) {
     List<String> names = records.names();
     int width = names.isEmpty() && !rows.isEmpty() ? rows.getFirst().cells().length : names.size();
     if (width == 0) {
@@ -42,6 +46,7 @@ final class TableProposal {
             labels.stream().map(label -> new Field(label, Type.TEXT, false)).toList(),
             List.of());
     List<Integer> keyCells = keyNames.stream().map(each -> Headers.column(named, each)).toList();
+    Set<String> guessed = new HashSet<>();
     List<Field> fields = new ArrayList<>();
     for (int column : IntStream.range(0, width).filter(i -> !labels.get(i).isEmpty()).toArray()) {
       List<String> values =
@@ -53,6 +58,9 @@ final class TableProposal {
               : keyCells.contains(column)
                   ? keyType(values)
                   : type(values.stream().map(String::strip).filter(v -> !v.isEmpty()).toList());
+      if (declared == null) {
+        guessed.add(labels.get(column));
+      }
       fields.add(new Field(labels.get(column), type, false));
     }
     if (keyCells.contains(-1)) {
@@ -61,8 +69,8 @@ final class TableProposal {
           "Its columns are " + Schema.names(fields) + ".");
     }
     Table keyless = new Table(0, name, fields, List.of());
-    return new Table(
-        0, name, fields, keyCells.stream().map(labels::get).map(keyless::indexOf).toList());
+    List<Integer> key = keyCells.stream().map(labels::get).map(keyless::indexOf).toList();
+    return new TableProposal(new Table(0, name, fields, key), guessed);
   }
 
   /** For a file without a header. */

@@ -92,8 +92,7 @@ final class TextFile {
         try (InputStream content = bytes) {
           Path whole = packed ? copyOf(content) : file;
           return format == Reading.Format.AVRO
-              ? Footer.without(
-                  reading.footerLines(), AvroFile.records(whole, packed, reading, table))
+              ? AvroFile.records(whole, packed, reading, table)
               : MappedRecords.of(
                   Footer.without(
                       reading.footerLines(), ParquetRecords.open(whole, packed, reading, table)),
@@ -102,9 +101,7 @@ final class TextFile {
         }
       }
       if (format == Reading.Format.PROTOBUF) {
-        return Footer.without(
-            reading.footerLines(),
-            ProtobufFile.records(new TextFile(file, counted, bytes), reading, table));
+        return ProtobufFile.records(new TextFile(file, counted, bytes), reading, table);
       }
       FOREIGN.forEach(
           (start, kind) -> {
@@ -134,26 +131,34 @@ final class TextFile {
             ? JSON.matcher(first).lookingAt()
             : reading.format == Reading.Format.JSONL;
     if (json && ONE_JSON_ARRAY.matcher(first).lookingAt()) {
-      return Footer.without(reading.footerLines(), whole.json(reading, table));
+      return whole.json(reading.footerLines(), reading, table);
     }
     TextFile text =
         new TextFile(whole.file, whole.counted, Footer.without(reading.footerLines(), whole.text));
     return json
-        ? text.json(reading, table)
+        ? text.json(0, reading, table)
         : MappedRecords.of(
             new CsvRecords(text, reading, MappedRecords.inFileNames(table, reading)),
             reading,
             table);
   }
 
-  private Records json(Reading reading, @Nullable Table table) throws IOException {
-    return fields(root -> JsonFields.of(text, root, reading.mapping().isByName()), reading, table);
+  private Records json(int footerRows, Reading reading, @Nullable Table table) throws IOException {
+    return fields(
+        root -> JsonFields.of(text, root, reading.mapping().isByName()),
+        footerRows,
+        reading,
+        table);
   }
 
-  /** Its rows, as a reader of {@link #text} finds them. */
-  Records fields(Function<FieldNode, FieldReader> reader, Reading reading, @Nullable Table table)
+  /** Its rows, as a reader of {@link #text} finds them, but for the last {@code footerRows}. */
+  Records fields(
+      Function<FieldNode, FieldReader> reader,
+      int footerRows,
+      Reading reading,
+      @Nullable Table table)
       throws IOException {
-    return new FieldRecords(reader, text, this::progress, reading, table);
+    return new FieldRecords(reader, text, this::progress, footerRows, reading, table);
   }
 
   private static Reading.@Nullable Format binaryFormat(String magic, Reading reading) {
@@ -197,7 +202,7 @@ final class TextFile {
             counted,
             Footer.without(reading.footerLines(), asSent ? bytes : utf8(bytes, magic, charset)));
     return log.fields(
-        root -> new FixFields(log.text, asSent ? charset : UTF_8, root), reading, table);
+        root -> new FixFields(log.text, asSent ? charset : UTF_8, root), 0, reading, table);
   }
 
   /** For what has to be read twice or from its end, which a stream does not allow. */

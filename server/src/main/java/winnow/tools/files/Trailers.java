@@ -1,5 +1,6 @@
 package winnow.tools.files;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,10 +22,17 @@ final class Trailers {
   private static final int MAX_OPENING_LINES = 3;
   private static final int MAX_CLOSING_LINES = 2;
 
-  /** A line in doubt, how many values it has, and why. */
-  record Doubt(long line, long values, String reason) {}
+  /** A line in doubt, how many values it has, why, and its values with commas between. */
+  record Doubt(long line, long values, String reason, String text) {}
 
-  private record Row(long line, SeenValue[] values) {}
+  /** Even one that is left out, or said to be real, counts among the others. */
+  private record Row(long line, SeenValue[] values, boolean mayBeDoubted) {
+    Row widened(int width) {
+      SeenValue[] more = Arrays.copyOf(values, width);
+      Arrays.fill(more, values.length, width, SeenValue.EMPTY);
+      return new Row(line, more, mayBeDoubted);
+    }
+  }
 
   /** What a piece's rows look like and add up to, apart from all others. */
   record Survey(Piece piece, List<SeenColumn> columns, List<RunningSum> sums, SeenValue[] last) {}
@@ -49,13 +57,13 @@ final class Trailers {
   /** Without a {@code key}, it finds what would be in doubt under any. */
   Trailers(int width, List<Integer> key) {
     this.key = key;
-    this.columns = Stream.generate(SeenColumn::new).limit(width).toList();
+    this.columns = new ArrayList<>(Stream.generate(SeenColumn::new).limit(width).toList());
     this.loadSums = newSums(width);
     this.fileSums = newSums(width);
   }
 
   private static List<RunningSum> newSums(int width) {
-    return Stream.generate(RunningSum::new).limit(width).toList();
+    return new ArrayList<>(Stream.generate(RunningSum::new).limit(width).toList());
   }
 
   /** For each value of a row, {@code places} has its column, or -1 to ignore it. */
@@ -64,11 +72,32 @@ final class Trailers {
     for (long line : piece.lines()) {
       SeenValue[] values = emptyRow();
       at = read(piece, at, places, values);
-      ahead.add(new Row(line, values));
-      if (ahead.size() > ROWS_AHEAD) {
-        advance(false, false);
-      }
+      add(line, values, true);
     }
+  }
+
+  /** Adds one row, which may have more columns than those before it. */
+  void add(long line, SeenValue[] values, boolean mayBeDoubted) {
+    if (values.length > columns.size()) {
+      widen(values.length);
+    }
+    ahead.add(new Row(line, values, mayBeDoubted));
+    if (ahead.size() > ROWS_AHEAD) {
+      advance(false, false);
+    }
+  }
+
+  private void widen(int width) {
+    while (columns.size() < width) {
+      columns.add(SeenColumn.emptyIn(seenRows));
+      fileSums.add(new RunningSum());
+      loadSums.add(new RunningSum());
+    }
+    for (int left = ahead.size(); left > 0; left--) {
+      ahead.add(ahead.removeFirst().widened(width));
+    }
+    first = first.stream().map(row -> row.widened(width)).toList();
+    previous = previous == null ? null : previous.widened(width);
   }
 
   /** Reads the row that starts at a byte, and returns where the next does. */
@@ -125,7 +154,7 @@ final class Trailers {
     seenRows += lines.length;
     fileRows += lines.length;
     loadRows += lines.length;
-    previous = new Row(lines[lines.length - 1], survey.last);
+    previous = new Row(lines[lines.length - 1], survey.last, true);
   }
 
   private boolean knowsAll(Survey survey) {
@@ -144,7 +173,10 @@ final class Trailers {
 
   /** Ends a file, and returns its lines in doubt. */
   List<Doubt> endFile(boolean lastIsRow) {
-    long lastLine = ahead.isEmpty() ? 0 : ahead.getLast().line();
+    if (lastIsRow && !ahead.isEmpty()) {
+      Row last = ahead.removeLast();
+      ahead.add(new Row(last.line(), last.values(), false));
+    }
     if (loadRows == 0 && ahead.size() == 1) {
       Row only = ahead.getFirst();
       if (new Suspect(only.values(), emptyRow(), others(), true).endsEmptyFile()) {
@@ -163,7 +195,7 @@ final class Trailers {
     for (int place = 0; place < Math.max(1, openingLines) && fileRows > 2; place++) {
       weighFirst(first.get(place), first.get(place + 1));
     }
-    List<Doubt> found = doubts.stream().filter(d -> !lastIsRow || d.line() != lastLine).toList();
+    List<Doubt> found = List.copyOf(doubts);
     doubts.clear();
     fileSums = newSums(columns.size());
     fileRows = 0;
@@ -281,6 +313,9 @@ final class Trailers {
 
   private void doubt(Row row, String reason) {
     long values = Arrays.stream(row.values()).filter(value -> !value.isEmpty()).count();
-    doubts.add(new Doubt(row.line(), values, reason));
+    if (row.mayBeDoubted()) {
+      String text = String.join(",", Lists.transform(Arrays.asList(row.values()), SeenValue::text));
+      doubts.add(new Doubt(row.line(), values, reason, QuotedRows.shown(text)));
+    }
   }
 }

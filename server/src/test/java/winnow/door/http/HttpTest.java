@@ -60,6 +60,23 @@ class HttpTest {
   }
 
   @Test
+  void refusesKeysThatDifferentIdsCouldHaveBecome() throws Exception {
+    post("/query", "CREATE TABLE ids (id text PRIMARY KEY, n int)");
+    String ids = "/tables/ids/rows";
+    String id = "1.2345678901234568e+18";
+    assertThat(post(ids, "{\"id\":" + id + "}", TYPE, JSON_LINES)).contains("floating-point");
+    assertThat(post(ids, "{\"id\":\"" + id + "\"}", TYPE, JSON_LINES)).startsWith("200");
+    for (String end : List.of("", "\n")) {
+      assertThat(post(ids, "n,id\n1,a\n2," + id + end, TYPE, "text/csv"))
+          .contains("floating-point", "line 3");
+      assertThat(post(ids, "n,id\n1,a\n2,\"" + id + '"' + end, TYPE, "text/csv")).startsWith("200");
+    }
+    assertThat(post(ROWS, "k\n007\n", TYPE, "text/csv")).contains("leading zeros");
+    assertThat(post(ROWS + "?keys_are_numbers=true", "k\n007\n", TYPE, "text/csv"))
+        .startsWith("200");
+  }
+
+  @Test
   void storesJsonAndCsvByColumnName() throws Exception {
     String lines =
         "{\"n\":123456789012345678.91,\"k\":1}\n{\"K\":\"2\",\"s\":\"é\\\"\",\"n\":null}";

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
@@ -117,7 +116,7 @@ class MessageFormatsTest {
       Batches batches =
           new FieldRows(
               new MessageFields(sent, decoder, root, TRADES),
-              mapping,
+              root,
               new Target("MESSAGE", TRADES, List.of()),
               ZoneId.of("Europe/Paris"));
       for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
@@ -169,7 +168,7 @@ class MessageFormatsTest {
           epoch:millis | {"trade_id":1,"at":1767312000123,"day":"1767312000000"} | 1,,2026-01-02 00:00:00.123+00,,2026-01-02
           epoch:seconds | {"trade_id":1,"at":-0.5} | 1,,1969-12-31 23:59:59.5+00
           epoch:millis | {"trade_id":1,"at":1767312000} | error: no likely time in millis
-          map:trade_id = a.id, amount = a.cash.sum | {"x":1,"amount":7,"note":"é","a":{"cash":{"sum":2},"id":1}} | 1,2.00,,é
+          map:trade_id = a.id, amount = a.cash.sum;unknown_fields:skip | {"x":1,"amount":7,"note":"é","a":{"cash":{"sum":2},"id":1}} | 1,2.00,,é
           map:amount = a.sum | {"trade_id":1,"a":null} | 1
           map:amount = a.sum | {"trade_id":1,"a":[{"sum":1}]} | error: inside an array
           map:note = "a.b", amount = trade_id | {"trade_id":1,"a.b":"x"} | 1,1.00,,x
@@ -208,7 +207,18 @@ class MessageFormatsTest {
           unknown_fields:skip | {"trade_id":1,"amount":"2093","__deleted":"false"} | error: in Base64
           map:* = after;decimal_strings:true | {"after":{"trade_id":1,"amount":"2093"},"op":"c"} | 1,2093.00
           map:* = after | {"after":{"trade_id":1234,"amount":"2.50","note":"2093"},"op":"c"} | 1234,2.50,,2093
-          map:amount = after | {"trade_id":1,"after":"2093","op":"c"} | 1,2093.00
+          map:trade_id = after;unknown_fields:skip | {"after":"2093","op":"c"} | 2093
+          map:trade_id = ref | {"ref":1,"amt":5} | error: column amount gets no value while no column takes the field amt
+          map:trade_id = ref;unknown_fields:skip | {"ref":1,"amt":5} | 1
+          map:trade_id = ref | {"ref":1,"amt":null} | 1
+          map:* = after | {"after":{"trade_id":1},"source":{"db":"x"}} | 1
+          map:* = after | {"after":{"trade_id":1,"cash":{"amount":1}}} | error: no column takes the field after.cash
+          where:kind = a | {"trade_id":1,"kind":"b","kind":"a"} | error: kind appears more than once
+          where:kind = a | {"trade_id":1,"kind":"a","kind":"a"} {"kind":"b","kind":"c"} | 1
+          '' | {"trade_id":"007"} | error: leading zeros
+          keys_are_numbers:true | {"trade_id":"007"} | 7
+          '' | {"trade_id":1.2345678901234568e+18} | error: floating-point
+          '' | {"trade_id":"1234","lots":"1000","amount":"12.50"} | 1234,12.50,,,,,1000
           map:id = trade_id | {} | error: column "id", which the table lacks
           map:trade_id | {} | error: map lists COLUMN = FIELD
           map:note = $topic | {} | error: $topic is none of
@@ -260,10 +270,127 @@ class MessageFormatsTest {
     expect(read("map:* = payload", "", sorted.getBytes(UTF_8)), "error: must come before");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2093 | error: say decimal_strings true
+          2093 2093 2093 1e10 | error: in Base64
+          2093 1500 2500 AMPQ | error: AMPQ
+          2093 12.5 | 1,2093.00/1,12.50
+          100 2093 | 1,100.00/1,2093.00
+          1000 1500 2500 | 1,1000.00/1,1500.00/1,2500.00
+          """)
+  void aNumberThatCouldBeBase64IsRefusedUnlessOthersShowDigits(String amounts, String expected) {
+    byte[][] messages =
+        Stream.of(amounts.split(" "))
+            .map(amount -> ("{\"trade_id\":1,\"amount\":\"" + amount + "\"}").getBytes(UTF_8))
+            .toArray(byte[][]::new);
+    expect(read("", "", messages), expected);
+    assertThat(read("decimal_strings:true", "", messages[0])).startsWith("1,");
+  }
+
   @Test
-  void aDecimalInBase64IsKnownWithoutSchemaOrEnvelope() throws Exception {
-    String row = read("", "", "{\"trade_id\":1,\"amount\":\"2093\"}".getBytes(UTF_8));
-    KnownBug.shows("the row", () -> assertThat(row).as("the row").isEqualTo("1,-24044.89"));
+  void kafkaConnectsSchemaCountsInMapsInsideOtherObjectsAndUnderConditions() {
+    String decimal = "'name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'}";
+    String envelope =
+        ("{'schema':{'type':'struct','name':'Fee','fields':[{'field':'fees','type':'map','values':{"
+                + decimal
+                + "}}]},'payload':{'trade_id':1,'fees':{'tax':'2093'}}}")
+            .replace('\'', '"');
+    expect(read("map:amount = fees.tax", "", envelope.getBytes(UTF_8)), "1,-24044.89");
+    expect(
+        read("map:amount = fees.tax;where:schema.name = Fee", "", envelope.getBytes(UTF_8)),
+        "1,-24044.89");
+    expect(
+        read(
+            "map:* = data.payload, amount = data.payload.fees.tax",
+            "",
+            ("{\"data\":" + envelope + "}").getBytes(UTF_8)),
+        "1,-24044.89");
+  }
+
+  @Test
+  void mappedCsvPassesOverTheMarksAndBlankLinesOfJoinedFiles() {
+    byte[] joined = "\uFEFF1,a\n  \n\uFEFF2,b\n".getBytes(UTF_8);
+    expect(read("format:csv;map:trade_id = $key", "", joined), "42,1.00,,a/42,2.00,,b");
+  }
+
+  @Test
+  void aRenamedAvroFieldServesBothOfItsNames() throws IOException {
+    String schema =
+        """
+        {"type": "record", "name": "T", "fields": [{"name": "trade_id", "type": "long"},
+          {"name": "state", "aliases": ["note"], "type": "string"},
+          {"name": "money", "aliases": ["cash"], "type": {"type": "record", "name": "M", "fields": [
+            {"name": "sum", "aliases": ["total"], "type": "long"}]}}]}""";
+    byte[] message = Samples.avro(schema, "{\"trade_id\":1,\"state\":\"F\",\"money\":{\"sum\":5}}");
+    expect(
+        read(
+            "format:avro;where:state = F, note? = F;map:amount = cash.total?, lots = money.sum?",
+            schema,
+            message),
+        "1,5.00,,F,,,5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"legs", "cash", "more"})
+  void aConditionOnAProtobufListOrMessageIsRefused(String field) throws IOException {
+    byte[] message = Samples.protobuf(PROTO, "trade_id: 1 legs: 1 cash { whole: 1 }").toByteArray();
+    expect(
+        read("format:protobuf;unknown_fields:skip;where:" + field + " = 1", PROTO, message),
+        "error: which where tests as a plain value");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          optional int64 amount = 010; | 4005 | 1,5.00
+          optional S note = 2; enum S { BUY = 010; SELL = 012; } | 100a | 1,,,SELL
+          optional string note = 2 [default = "\\342\\202\\254\\u20ac\\"010"]; /* " */ | '' | 1,,,€€"010
+          optional bytes blob = 2 [default = "a\\\\n\\xff"]; | '' | 1,,,,,\\x615c6eff
+          optional double amount = 2 [default = 1.010e01]; | '' | 1,10.10
+          optional int32 amount = 2 [(default) = 5]; | '' | 1
+          optional google.type.DayOfWeek note = 2; optional google.type.LatLng place = 3; | 1001 | 1,,,MONDAY
+          optional int32 amount = 2; | 10ffffffff0f | error: could be -1, or 4294967295
+          optional int32 amount = 2; | 10ffffffffffffffffff01 | 1,-1.00
+          optional google.protobuf.Timestamp at = 3; | 1a02083c1a0310e807 | 1,,1970-01-01 00:01:00.000001+00
+          """)
+  void protobufIsReadAsItsOwnToolsReadItOrRefused(String fields, String bytes, String expected) {
+    String schema = "message T { optional int64 trade_id = 1; " + fields + " }";
+    expect(read("format:protobuf", schema, HexFormat.of().parseHex("0801" + bytes)), expected);
+  }
+
+  @Test
+  void aConditionThatOnlySomeEntriesOfAFixGroupMeetIsRefused() {
+    byte[] bothSides = Samples.fix("35=AE|17=5|552=2|54=2|118=70|54=1|").getBytes(UTF_8);
+    String options = "format:fix;map:trade_id = 17, amount = 118;where:54 = 1";
+    expect(read(options, "", bothSides), "error: 54 appears more than once");
+    expect(read(options + ", 54 = 2", "", bothSides), "5,70.00");
+    expect(read(options + ", 35 = 8", "", bothSides), "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\1", "|", "^A", "\\001"})
+  void damagedFixIsRefusedAndDataIsReadWhateverTheLogWritesForSoh(String sign) {
+    String good = Samples.fix("35=8|17=5|95=6|96=a|17=6|381=7|");
+    expect(readFix(good.replace("\1", sign)), "5,7.00,,a\00117=6");
+    for (String part : List.of("35=8\00117=6\001381=70", "381=70\1")) {
+      expect(readFix((good + "\n" + part).replace("\1", sign)), "error: only a part");
+    }
+    expect(
+        readFix(Samples.fix("35=8|17=5|95=4|96=abc|381=7|15=EUR|").replace("\1", sign)),
+        "error: does not end where its length says");
+  }
+
+  @Test
+  void eachFixMessageHasItsOwnDelimiterAndACommaLeavesItsTimeInUtc() {
+    String message = Samples.fix("35=8|17=5|60=20260131-14:30:00,123|");
+    String row = "5,,2026-01-31 14:30:00.123+00";
+    expect(readFix(message.replace("\1", "^") + message.replace("\1", "^A")), row + "/" + row);
   }
 
   @Test
@@ -327,7 +454,10 @@ class MessageFormatsTest {
   }
 
   private static String readAvro(byte[] message) {
-    return read("format:avro;map:amount = cash.amount, note = tags.side", AVRO, message);
+    return read(
+        "format:avro;unknown_fields:skip;map:amount = cash.amount, note = tags.side",
+        AVRO,
+        message);
   }
 
   @ParameterizedTest
@@ -361,7 +491,7 @@ class MessageFormatsTest {
         read("format:avro;map:amount = cash.amonut", AVRO),
         "error: the schema has no field cash.amonut");
     expect(
-        read("format:avro;map:amount = blob", AVRO, whole),
+        read("format:avro;unknown_fields:skip;map:amount = blob", AVRO, whole),
         "error: holds bytes, which are no numeric");
   }
 
@@ -387,7 +517,10 @@ class MessageFormatsTest {
   void protobufValuesAreExactAndAbsentOnesFollowTheirSyntax(
       String map, String message, String expected) throws IOException {
     expect(
-        read("format:protobuf;map:" + map, PROTO, Samples.protobuf(PROTO, message).toByteArray()),
+        read(
+            "format:protobuf;unknown_fields:skip;map:" + map,
+            PROTO,
+            Samples.protobuf(PROTO, message).toByteArray()),
         expected);
   }
 
@@ -397,7 +530,9 @@ class MessageFormatsTest {
         Bytes.concat(
             Samples.protobuf(PROTO, "trade_id: 1 note: 'a' cash { rough: 2 }").toByteArray(),
             Samples.protobuf(PROTO, "trade_id: 2 blob: 'b' cash { whole: 1 }").toByteArray());
-    expect(read("format:protobuf;map:amount = cash.rough", PROTO, joined), "2,2.00,,,,\\x62");
+    expect(
+        read("format:protobuf;unknown_fields:skip;map:amount = cash.rough", PROTO, joined),
+        "2,2.00,,,,\\x62");
   }
 
   @Test
@@ -444,7 +579,7 @@ class MessageFormatsTest {
                   read("map:* = after", "", damaged(json, ofJson)),
                   readAvro(damaged(avro, random)),
                   read(
-                      "format:protobuf;map:amount = cash.exact, note = fee",
+                      "format:protobuf;unknown_fields:skip;map:amount = cash.exact, note = fee",
                       PROTO,
                       damaged(proto, random)),
                   read("format:fix;map:trade_id = 17, at = 60", "", damaged(fix, random))))

@@ -26,19 +26,20 @@ final class DryRuns {
   static String summary(Table table, String options, Path... paths)
       throws IOException, SQLException {
     Reading reading = reading(options + " --dry-run");
-    return summary(table, reading, Folders.inputs(List.of(paths), reading));
-  }
-
-  private static String summary(Table table, Reading reading, List<Input> inputs)
-      throws IOException, SQLException {
-    LoadCheck check =
-        new LoadCheck(table, reading, false, new Progress(new PrintWriter(Writer.nullWriter())));
-    for (Input input : inputs) {
-      check.read(input, null);
-    }
+    LoadCheck check = checked(table, reading, Folders.inputs(List.of(paths), reading));
     StringWriter out = new StringWriter();
     check.finish().print(new PrintWriter(out));
     return out.toString();
+  }
+
+  private static LoadCheck checked(Table table, Reading reading, List<Input> inputs)
+      throws IOException, SQLException {
+    LoadCheck check =
+        new LoadCheck(table, reading, null, new Progress(new PrintWriter(Writer.nullWriter())));
+    for (Input input : inputs) {
+      check.read(input, null);
+    }
+    return check;
   }
 
   /** What is sent once the check has passed, with | for the tabs. */
@@ -46,11 +47,12 @@ final class DryRuns {
       throws IOException, SQLException {
     Reading reading = reading(options);
     List<Input> inputs = Folders.inputs(List.of(paths), reading);
-    summary(table, reading, inputs);
+    LoadCheck check = checked(table, reading, inputs);
+    check.finish();
     StringBuilder sent = new StringBuilder();
     for (Input input : inputs) {
       try (Records records = input.open(reading, table)) {
-        FileRows rows = FileRows.of(records, table, reading, false);
+        FileRows rows = check.rows(input, records);
         if (rows != null) {
           rows.forEachPiece(1 << 16, piece -> sent.append(piece.text()));
         }

@@ -257,7 +257,8 @@ class FileReadingTest {
 
   private String proposed(String text) throws IOException {
     try (Records records = TextFile.records(write(text), new Reading(), null)) {
-      return Schema.definition(TableProposal.of("t", records, lines(records), List.of("k")));
+      return Schema.definition(
+          TableProposal.of("t", records, lines(records), List.of("k")).table());
     }
   }
 }

@@ -3,6 +3,7 @@ package winnow.tools.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.Test;
@@ -74,10 +76,10 @@ class MappedFilesTest {
 
   @Test
   void aFieldThatNoRowHasIsRefusedUnlessItIsOptional() throws Exception {
-    Path file = file("{\"beat\":1}\n{\"op\":\"c\",\"n\":\"T\"}\n");
+    Path file = file("{\"n\":\"S\"}\n{\"op\":\"c\",\"n\":\"T\"}\n");
     assertThat(DryRuns.rows(TRADES, "--map id=n --map amount=fee? --where op=c", file)).hasSize(1);
     assertThat(DryRuns.rows(TRADES, "--map id=n --where po?=c", file)).isEmpty();
-    assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map id=n --where po=c", file))
+    assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map id=n --where po=c", file("{\"n\":\"T\"}")))
         .hasMessageContaining("no row has the field po");
   }
 
@@ -111,7 +113,7 @@ class MappedFilesTest {
         Folders.inputs(List.of(file("id\n" + lines(id -> padding + id + "\n"))), reading)
             .getFirst();
     LoadCheck check =
-        new LoadCheck(TRADES, reading, false, new Progress(new PrintWriter(new StringWriter())));
+        new LoadCheck(TRADES, reading, null, new Progress(new PrintWriter(new StringWriter())));
     try (PieceSpool small = new PieceSpool(Files.createFile(folder.resolve("small")), 2 << 20);
         PieceSpool large = new PieceSpool(Files.createFile(folder.resolve("large")), 8 << 20)) {
       check.read(input, small);
@@ -138,9 +140,9 @@ class MappedFilesTest {
   void aMisspeltFieldIsRefused() throws Exception {
     for (String text : List.of("{\"id\":\"a\",\"sum\":1}", "id,sum\na,1")) {
       assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map amount=sun", file(text)))
-          .hasMessageContaining("no row has the field sun");
+          .hasMessageContaining("field sun");
       assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map id=id --map *=aftr", file(text)))
-          .hasMessageContainingAll("no row has", "aftr");
+          .hasMessageContainingAll("row has", "aftr");
       assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map id=id --map *=sum", file(text)))
           .hasMessageContainingAll("inside", "sum");
     }
@@ -153,7 +155,10 @@ class MappedFilesTest {
         {"schema":{"type":"struct","fields":[{"field":"after","fields":[{"type":"bytes","field":"blob"}]}]},
          "payload":{"after":{"id":1,"blob":"AP8Q"}}}""";
     try (Records records = TextFile.records(file(json), DryRuns.reading("--map *=after"), null)) {
-      assertThat(TableProposal.of("t", records, SmallFiles.lines(records), List.of("id")).types())
+      assertThat(
+              TableProposal.of("t", records, SmallFiles.lines(records), List.of("id"))
+                  .table()
+                  .types())
           .containsExactly(Type.INT8, Type.BYTEA);
     }
   }
@@ -161,15 +166,20 @@ class MappedFilesTest {
   @Test
   void csvColumnsAreMappedByTheirHeader() throws Exception {
     Path csv = file("Exec Ref,id,Kind,Amount\na,x,fill,1.50\nb,y,quote,n/a\n");
-    Reading reading = DryRuns.reading("--where Kind=fill");
+    Reading reading = DryRuns.reading("--where Kind=fill --skip-unknown-columns");
     reading.map = List.of("id=Exec Ref");
     try (Records records = TextFile.records(csv, reading, TRADES)) {
       assertThat(records.names()).containsExactly("id", "", "", "amount");
-      assertThat(FileRows.first(records)).extracting(line -> line.cells()[0]).containsExactly("a");
+      assertThat(FileRows.first(records::next))
+          .extracting(line -> line.cells()[0])
+          .containsExactly("a");
       assertThat(records.leftOut()).isOne();
     }
     assertThat(
-            DryRuns.rows(TRADES, "--map id=ref", file("ref,id\n" + lines(id -> "T" + id + ",x"))))
+            DryRuns.rows(
+                TRADES,
+                "--map id=ref --skip-unknown-columns",
+                file("ref,id\n" + lines(id -> "T" + id + ",x"))))
         .isEqualTo(rows(id -> "T" + id));
   }
 
@@ -229,5 +239,78 @@ class MappedFilesTest {
     assertThat(DryRuns.rows(TRADES, options, file)).containsExactly("a|5|\\N", "b|0|\\N");
     Files.write(file, Arrays.copyOf(bytes.toByteArray(), bytes.size() - 1));
     assertThatThrownBy(() -> DryRuns.rows(TRADES, options, file)).isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.2345678901234568e+18", "1.2345678901234568e18", "9007199254740992.0"})
+  void aJsonKeyThatHasBeenADoubleIsRefusedInAnyRow(String key) throws Exception {
+    for (String before : List.of("", lines(id -> "{\"id\":" + id + "}"))) {
+      Path file = file(before + "{\"id\":" + key + "}");
+      assertThatThrownBy(() -> DryRuns.rows(TRADES, "", file))
+          .hasMessageContaining("floating-point");
+    }
+  }
+
+  @Test
+  void aFoldersKeyKeepsItsLeadingZerosOrIsRefused() throws Exception {
+    Path file =
+        Files.writeString(
+            Files.createDirectory(folder.resolve("k=007")).resolve("f"), "{\"v\":\"a\"}");
+    assertThatThrownBy(() -> DryRuns.rows(SmallFiles.NOTES, "", file))
+        .hasMessageContaining("leading zeros");
+  }
+
+  @Test
+  void aFixValueWithBytesThatItsEncodingLacksIsRefused() throws Exception {
+    Path log = file(Samples.fix("35=8|17=EÁ|"));
+    assertThatThrownBy(() -> DryRuns.rows(TRADES, "--map id=17 --encoding windows-1252", log))
+        .hasMessageContaining("tag 17 is not windows-1252");
+  }
+
+  /** Has a block for each row. */
+  private Path avro(String type, String writer, String... values) throws IOException {
+    String schema =
+        "{\"type\":\"record\",\"name\":\"T\",\"fields\":[{\"name\":\"id\",\"type\":" + type + "}]}";
+    Path file = folder.resolve("part-0");
+    try (DataFileWriter<Object> out = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      out.setMeta(writer, "")
+          .setMeta("org.apache.spark.timeZone", "UTC")
+          .create(new Schema.Parser().parse(schema), file.toFile());
+      for (String value : values) {
+        out.appendEncoded(ByteBuffer.wrap(Samples.avro(schema, "{\"id\":" + value + "}")));
+        out.sync();
+      }
+    }
+    return file;
+  }
+
+  @Test
+  void anAvroBlockMayBeEmptyButNotCutAnywhere() throws Exception {
+    Path file = avro("\"int\"", "other", "1", "2");
+    byte[] whole = Files.readAllBytes(file);
+    byte[] sync =
+        Arrays.copyOfRange(whole, whole.length - DataFileConstants.SYNC_SIZE, whole.length);
+    byte[] lastBlock = Arrays.copyOfRange(whole, whole.length - sync.length - 3, whole.length);
+    for (int cut = 1; cut < lastBlock.length; cut++) {
+      Files.write(file, Arrays.copyOf(whole, whole.length - cut));
+      assertThatThrownBy(() -> DryRuns.rows(TRADES, "", file)).isInstanceOf(IOException.class);
+    }
+    Files.write(file, Bytes.concat(whole, new byte[2], sync, lastBlock, new byte[2], sync));
+    assertThat(DryRuns.rows(TRADES, "", file))
+        .map(row -> row.charAt(0))
+        .containsExactly('1', '2', '2');
+  }
+
+  @Test
+  void oldAvroDatesAreReadInTheCalendarThatTheHeaderNames() throws Exception {
+    String legacy = "org.apache.spark.legacyDateTime";
+    String date = "{\"type\":\"int\",\"logicalType\":\"date\"}";
+    assertThat(DryRuns.rows(TRADES, "", avro(date, legacy, "-719164")).getFirst())
+        .startsWith("0001-01-01|");
+    assertThat(DryRuns.rows(TRADES, "", avro(date, "other", "-719162")).getFirst())
+        .startsWith("0001-01-01|");
+    String time = "{\"type\":\"long\",\"logicalType\":\"timestamp-millis\"}";
+    assertThat(DryRuns.rows(TRADES, "", avro(time, legacy, "-62135769600000")).getFirst())
+        .startsWith("0001-01-01 00:00:00Z|");
   }
 }

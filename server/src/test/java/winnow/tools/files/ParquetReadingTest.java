@@ -59,6 +59,19 @@ class ParquetReadingTest {
   }
 
   @Test
+  void eachUseOfAParquetFieldGetsItsOwnSpelling() throws IOException {
+    Path file =
+        parquet(
+            "required binary b; required double side;",
+            row -> row.append("b", "c").add("side", 1.0));
+    assertThat(read(table(Type.BYTEA, Type.TEXT), file, "--map k=b,v=b")).isEqualTo("\\\\x63|c\n");
+    for (String where : new String[] {"b=c", "b=\\x63", "side=1", "side=1.0"}) {
+      assertThat(read(table(Type.BYTEA), file, "--map k=b --where " + where))
+          .isEqualTo("\\\\x63\n");
+    }
+  }
+
+  @Test
   void aParquetIntervalIsTextThatSqlReads() throws IOException {
     byte[] span = {1, 0, 0, 0, 2, 0, 0, 0, 3, 4, 0, 0};
     Path file =
@@ -109,14 +122,21 @@ class ParquetReadingTest {
                     .append("sum", -5L)
                     .append("wide", "a")
                     .append("at", 1L));
-    assertThat(read(NOTES, file, "--map k=x.y.k --map v=x.y.sum")).isEqualTo("7|-0.05\n");
-    assertThat(read(NOTES, file, "--map *=x.y --map v=x.y.wide")).isEqualTo("7|9.7\n");
-    assertThat(read(NOTES, file, "--map k=x.y.k --map v=x.y.at --where x.other=1"))
+    assertThat(read(NOTES, file, "--skip-unknown-columns --map k=x.y.k --map v=x.y.sum"))
+        .isEqualTo("7|-0.05\n");
+    assertThat(read(NOTES, file, "--skip-unknown-columns --map *=x.y --map v=x.y.wide"))
+        .isEqualTo("7|9.7\n");
+    assertThat(
+            read(
+                NOTES,
+                file,
+                "--skip-unknown-columns --map k=x.y.k --map v=x.y.at --where x.other=1"))
         .isEqualTo("7|1970-01-01 00:00:00.001Z\n");
-    assertThat(read(NOTES, file, "--map k=x.y.k --map v=none.k")).isEqualTo("\\N|7\n");
-    assertThatThrownBy(() -> read(NOTES, file, "--map k=x.y.k --map v=x.y"))
+    assertThat(read(NOTES, file, "--skip-unknown-columns --map k=x.y.k --map v=none.k"))
+        .isEqualTo("\\N|7\n");
+    assertThatThrownBy(() -> read(NOTES, file, "--skip-unknown-columns --map k=x.y.k --map v=x.y"))
         .hasMessageContaining("\"x.y\" is nested");
-    assertThatThrownBy(() -> read(NOTES, file, "--map k=legs.k"))
+    assertThatThrownBy(() -> read(NOTES, file, "--skip-unknown-columns --map k=legs.k"))
         .hasMessageContaining("\"legs\" is nested or repeated");
   }
 

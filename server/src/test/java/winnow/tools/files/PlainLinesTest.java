@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,7 +106,14 @@ class PlainLinesTest {
   private List<String> read(Path file, Reading reading, boolean plain) throws IOException {
     List<String> seen = new ArrayList<>();
     try (Records records = TextFile.records(file, reading, TABLE)) {
-      RowEncoder encoder = new RowEncoder(TABLE, records, List.of(), reading, false);
+      RowEncoder encoder =
+          new RowEncoder(
+              TABLE,
+              records,
+              List.of(),
+              reading,
+              new Numbers(reading, records, Numbers.Known.NOTHING),
+              Set.of());
       while (true) {
         try {
           Rows rows = plain ? records.next(encoder) : records.next();

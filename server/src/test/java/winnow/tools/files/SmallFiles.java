@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.base.row.Field;
@@ -44,7 +45,14 @@ final class SmallFiles {
     Reading reading = DryRuns.reading(option);
     try (Records records = TextFile.records(file, reading, table)) {
       List<Line> lines = lines(records);
-      RowEncoder encoder = new RowEncoder(table, records, lines, reading, false);
+      RowEncoder encoder =
+          new RowEncoder(
+              table,
+              records,
+              lines,
+              reading,
+              new Numbers(reading, records, Numbers.Known.NOTHING),
+              Set.of());
       ByteSink out = new ByteSink(0);
       lines.forEach(line -> encoder.write(line, out));
       return out.toString().replace('\t', '|');

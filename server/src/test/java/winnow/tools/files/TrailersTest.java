@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
@@ -138,13 +139,14 @@ class TrailersTest {
         "id,amount~AAPL,0",
         "id,amount,lots~alice,0,0",
         DAY + "B704,,,",
-        DAY + "MANUAL-FEE,K1,,12.00",
-        HEADER + "MANUAL,K1,2026-03-02,12.00~" + ROWS,
+        DAY + "MANUAL-FEE-1,K1,,12.00",
+        DAY + "MANUAL,K1,2026-03-02,12.00~" + ROWS,
         "id,account,amount~1,a,10~2,b,20~3,,30",
         "id,account,amount~a,x,1~b,y,2~c,,3",
         "id,account,amount~alice,x,1~bob,y,2~charlotte,,",
-        "id,amount~B1,7000000000000~B2,9000000000000~FEE,12",
+        "id,amount~B1,7000000000000~B2,9000000000000~FEE1,12",
         "id,amount~B8,4~B9,9~B10,13",
+        "id,amount~7HG2KD,4~B93MXA,9~QXKPZM,17",
         "id,amount~a,10~b,20~c,30",
         "id,amount~1,10~2,20~1,30",
         "id,amount~red,1~green,2~blue,3",
@@ -228,12 +230,46 @@ class TrailersTest {
         .doesNotThrowAnyException();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,amount~B1,70~B2,5~Closing balance,1075",
+        "id,amount~B1,70~B2,5~Saldo 31.05.2026,-12",
+        "id,amount~1,70~2,5~999999,1075",
+        "id,amount~1,70~2,5~C,1075",
+        DAY + "MANUAL-FEE,K1,,12.00",
+        "id,amount~B1,7000000000000~B2,9000000000000~FEE,12"
+      })
+  void aWordAfterCodesIsRefusedThoughItHasAnAmountOfItsOwn(String text) throws Exception {
+    Path file = write(text);
+    assertThatThrownBy(() -> DryRuns.summary(TRADES, "", file)).hasMessageContaining("a trailer");
+    assertThat(DryRuns.rows(TRADES, "--skip-footer 0", file)).hasSize(text.split("~").length - 1);
+  }
+
   @Test
-  void aTrailerWithAnAmountOfItsOwnIsRefused() throws Exception {
-    Path file = write("id,amount~B1,70~B2,5~Closing balance,1075");
-    KnownBug.shows(
-        "Expecting code to raise a throwable",
-        () -> assertThatThrownBy(() -> DryRuns.summary(TRADES, "", file)).isNotNull());
+  void aWordBeforeCodesIsRefusedThoughItHasAnAmountOfItsOwn() throws Exception {
+    Path file = write(HEADER + "MANUAL,K1,2026-03-02,12.00~" + ROWS);
+    assertThatThrownBy(() -> DryRuns.summary(TRADES, "", file))
+        .hasMessageContaining("line 2 could be");
+    assertThat(DryRuns.rows(TRADES, "--all-rows", file)).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "XLON%07d, 1, 5000",
+    "XLON%07d, 13, 500",
+    "T%d, 1, 10000",
+    "%04d, 1, 10000",
+    "T%d, 1, 4"
+  })
+  void aColumnThatIsOftenEmptyMakesNoTrailerOfAKeyOfZerosOrNines(String key, int step, int rows)
+      throws Exception {
+    StringBuilder text = new StringBuilder("id,amount~");
+    for (int row = 0; row < rows; row++) {
+      text.append(key.formatted(row * step))
+          .append(row % 9 == 0 ? ",~" : "," + row * 53 % 811 + ".75~");
+    }
+    assertThat(DryRuns.rows(TRADES, "", write(text.toString()))).hasSize(rows);
   }
 
   @Test

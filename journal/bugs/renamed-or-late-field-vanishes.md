@@ -1,0 +1,14 @@
+# The values of a renamed or late field vanished
+
+**Found by** the connectors tester (a model) and a reader of the manual (a model).
+
+**How it showed.** Under a map, a column was NULL from the row on in which its field had another name. A table made by `--key` lacked a field that first came in row 1,501. `"007"` became 7 if the first column was bytes.
+
+**Cause.** A map skipped any field, and a load was content if some row had the mapped one. Columns came from 1,000 rows. The first column decided whether all types counted as guessed.
+
+**Fix.** A row that skips a value must have every named field, and feed every column (`ExpectedColumns`). A made table has the fields of 10,000 rows, and a later one is refused. Each column is guessed or not by itself.
+
+**Tests.** `PartialLoadsTest.aColumnThatGoesUnfed…` and `aFieldThatIsRenamedHalfway…`, `MadeTablesTest`, `FieldsPageTest.aSubscriptionRejectsARenamedField…`.
+
+**Cost.** One row cannot tell a rename from an absent field beside an unwanted one, so such feeds need `?` or `unknown_fields skip`. Several of the project's own tests did.
+A subscription that 0.6.0 may have run keeps `skip`, or it could begin to reject every message.
