@@ -17,6 +17,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.overlay.ZoneRule;
+import winnow.door.session.definition.LifetimeRules;
 import winnow.node.Lookout.Outlook;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.rows.repair.Redundancy;
@@ -173,6 +174,7 @@ final class Health {
             "verdicts of %s are in doubt from row %d".formatted(name(table.id(), shown), seq));
       }
     }
+    LifetimeRules.clockAlarm(state.catalog()).ifPresent(alarms::add);
     long waitedMillis = lag.millis();
     if (waitedMillis >= ALARMING_AGE_MILLIS) {
       alarms.add("rows have waited " + waitedMillis / 1000 + " s for their verdicts");

@@ -32,6 +32,7 @@ import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.StoredRole;
+import winnow.cluster.ledger.catalog.UnsavedKeys;
 import winnow.node.Health.Coverage;
 import winnow.query.sql.catalog.SystemTable;
 
@@ -64,6 +65,7 @@ final class SysTables {
       long covered,
       long excluded,
       RowFloor floor,
+      long expired,
       long forgotten,
       ClosedPeriod closed) {
     boolean isOpen() {
@@ -148,7 +150,7 @@ final class SysTables {
             .number("extents", TableRow::extents)
             .number("named_since", TableRow::namedSince)
             .number("floor", t -> t.floor.seq())
-            .number("expired_rows", t -> t.floor.expired().rows())
+            .number("expired_rows", TableRow::expired)
             .number("forgotten_rows", TableRow::forgotten)
             .text(
                 "closed_column",
@@ -245,6 +247,7 @@ final class SysTables {
     Segments.Sums frozen = state.extents().everOf(table.id());
     Segments.Sums kept = state.extents().sumsOf(table.id());
     RowFloor floor = state.catalog().floorOf(table.id());
+    long unsaved = UnsavedKeys.of(state.catalog().properties(), table.id()).rows();
     return new TableRow(
         table,
         PastNames.namedSince(state.catalog(), table.name()),
@@ -257,7 +260,8 @@ final class SysTables {
             + logs.stream().mapToLong(log -> log.losers().getCardinality()).sum()
             - floor.expired().losers(),
         floor,
-        frozen.rows() - kept.rows(),
+        floor.expired().rows() + unsaved,
+        frozen.rows() - kept.rows() + unsaved,
         state.catalog().closedOf(table.id()));
   }
 

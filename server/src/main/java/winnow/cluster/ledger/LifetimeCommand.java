@@ -31,7 +31,7 @@ public sealed interface LifetimeCommand extends CatalogCommand {
             SqlState.WRONG_STATE,
             "table \"%s\" has expire_after_backup, and no admin's backup has its rows from %d on"
                 .formatted(CatalogCommand.find(state, table).name(), old.backedUp()),
-            "Run winnow backup as an admin first.");
+            "Run winnow backup as an admin first, into the usual folder or with --take-over.");
       }
       LedgerState next = with(state, table, old.with(old.floor().raisedTo(seq, below)));
       return next.with(next.catalog().at(state.index()));

@@ -95,7 +95,10 @@ final class NextRound {
     try {
       state = whole.changes() == null ? state : whole.changes().apply(before, state, seq);
       // After the changes, which need not wait for their own transaction's rows.
-      state = remainder == null ? state : state.with(state.order().with(whole.id(), remainder));
+      if (remainder != null) {
+        state = state.with(state.order().with(whole.id(), remainder));
+        state = Backlog.begun(state, remainder, firstSeq);
+      }
       joint = true;
     } catch (WinnowException conflict) {
       // The writer finds the same conflict in this state, and tells the client.
@@ -122,6 +125,9 @@ final class NextRound {
       left = left.after(piece);
     }
     state = state.with(state.order().with(progress.joint(), left));
+    if (left.isEmpty()) {
+      state = Backlog.ended(state, left, seq);
+    }
   }
 
   /** Only staged tables are dropped before their last piece, once their transaction has failed. */

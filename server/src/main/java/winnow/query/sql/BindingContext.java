@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ final class BindingContext {
       new IdentityHashMap<>();
   private final IdentityHashMap<Term, Names.Range> qualified = new IdentityHashMap<>();
   private final boolean forOutsider;
+  private final Set<Long> outgrownViews = new HashSet<>();
   private boolean expandsViews = true;
   private boolean readsCatalog;
   private boolean viewsMayFail;
@@ -81,6 +83,11 @@ final class BindingContext {
     } finally {
       readsCatalog |= before;
     }
+  }
+
+  /** The ids of the views whose {@code *} was found to cover more columns than they have. */
+  Set<Long> outgrownViews() {
+    return outgrownViews;
   }
 
   void noteView(Rel rows) {

@@ -14,6 +14,7 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.View;
 import winnow.cluster.ledger.catalog.PastNames;
+import winnow.cluster.ledger.catalog.UnsavedKeys;
 import winnow.query.plan.Expr.Ref;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Plan.Mode;
@@ -75,6 +76,27 @@ final class Tables {
     if (mode != null) {
       return relation(name, mode);
     }
+    Rows rows = builtIn(schema, name);
+    View view = scope.view();
+    return rows != null && view != null && statement.outgrownViews().contains(view.id())
+        ? starringOnly(view.fields(), rows)
+        : rows;
+  }
+
+  private static Rows starringOnly(List<Field> fields, Rows rows) {
+    List<String> kept = fields.stream().map(Field::name).toList();
+    List<Names.Column> columns =
+        rows.names().columns().stream()
+            .map(
+                one ->
+                    kept.contains(one.name())
+                        ? one
+                        : new Names.Column(one.name(), one.value(), true))
+            .toList();
+    return new Rows(rows.rel(), new Names(List.of(), columns));
+  }
+
+  private @Nullable Rows builtIn(String schema, String name) {
     QuerySyntax view = BuiltIns.view(schema, name);
     List<Field> empty = BuiltIns.emptyTable(schema, name);
     if (view != null || empty != null) {
@@ -151,15 +173,33 @@ final class Tables {
       Rel unread = new Rel.Source(new Plan.SystemScan("public", view.name(), types), columns);
       return Rows.of(new Bound(unread, List.copyOf(columns), names));
     }
-    QuerySyntax query = new QueryParser(new Tokens(view.sql())).statement();
-    Bound rows =
-        statement
-            .apart(() -> new QueryBinder(statement).bind(query, scope.inside(view)))
-            .computed(statement.variables());
+    Bound rows = bind(view).computed(statement.variables());
     Rel rel = new ConstantTimes(view).fix(rows.rel());
     statement.noteView(rel);
     Rel safe = statement.isForOutsider() && scope.view() == null ? Sealing.of(rel) : rel;
     return Rows.of(new Bound(new Rel.Fence(safe, false), rows.outputs(), names));
+  }
+
+  /**
+   * A view does not record the columns of the built-in tables that it reads. If a release has added
+   * some to its {@code *}, that stands for just those that the view has.
+   */
+  private Bound bind(View view) {
+    QuerySyntax query = new QueryParser(new Tokens(view.sql())).statement();
+    Bound rows = statement.apart(() -> new QueryBinder(statement).bind(query, scope.inside(view)));
+    List<String> names = view.fields().stream().map(Field::name).toList();
+    if (statement.outgrownViews().contains(view.id())
+        ? rows.names().equals(names)
+        : rows.names().size() == names.size()) {
+      return rows;
+    } else if (statement.outgrownViews().add(view.id())) {
+      return bind(view);
+    }
+    throw new WinnowException(
+        SqlState.WRONG_STATE,
+        "view \"%s\" reads * of a built-in table that has other columns in this release"
+            .formatted(view.name()),
+        "Name its columns, with CREATE OR REPLACE VIEW.");
   }
 
   private Rows scan(Table table, Mode mode, PastNames past) {
@@ -168,6 +208,9 @@ final class Tables {
           SqlState.UNDEFINED_TABLE,
           "relation \"latest." + table.name() + "\" does not exist",
           "Only a table that was made WITH (version_column = ...) has one.");
+    }
+    if (mode == Mode.LATEST) {
+      UnsavedKeys.requireAmendments(statement.schemas().catalog(), table);
     }
     boolean showsReplaced =
         table.isVersioned()

@@ -23,6 +23,8 @@ import winnow.cluster.ledger.ArchiveCommand;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LifetimeCommand;
+import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Volume;
 import winnow.cluster.ledger.Volumes;
@@ -63,7 +65,11 @@ final class StubRemover {
   @SuppressWarnings("ReferenceEquality") // The ledger never changes a map in place.
   void advance(LedgerState state) {
     Map<Long, TableLifetime> now = state.catalog().objects().lifetimes();
-    if (busy || now == seen || now.isEmpty() || !ledger.leads()) {
+    if (busy
+        || now == seen
+        || now.isEmpty()
+        || !ledger.leads()
+        || Restoration.running(state.catalog()) != null) {
       return;
     }
     busy = true;
@@ -88,6 +94,8 @@ final class StubRemover {
       return completedFuture(true);
     }
     long freed = lifetime.floor().freed();
+    // A restore brings freed rows that have yet to be frozen.
+    failed |= !new LifetimeCommand.Free(table, freed).awaited(state).isEmpty();
     Archive archive = state.extents().archiveOf(table);
     List<Volume> archived =
         archive.volumes().stream().filter(one -> one.bounds().endSeq() <= freed).toList();

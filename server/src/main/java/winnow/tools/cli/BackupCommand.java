@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import winnow.tools.files.Backup;
@@ -25,11 +26,16 @@ final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FOLDER")
   Path folder = Path.of("");
 
+  @Option(
+      names = "--take-over",
+      description = "Makes this the folder that expire_after_backup waits for.")
+  boolean takeOver;
+
   @Override
   public Integer call() throws SQLException, IOException {
     try (BackupCrew crew = cluster.connect()) {
       Progress progress = new Progress(spec.commandLine().getErr());
-      new Backup(crew, folder, progress, spec.commandLine().getOut()).run();
+      new Backup(crew, folder, progress, spec.commandLine().getOut()).takingOver(takeOver).run();
     }
     return 0;
   }

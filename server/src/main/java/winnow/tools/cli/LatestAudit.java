@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import winnow.base.row.TableOption;
 import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.catalog.UnsavedKeys;
 
 /**
  * Works out the latest rows of a slice from its keys, expired ones included, and compares their
@@ -29,7 +30,15 @@ final class LatestAudit {
   /** What is wrong, if the table has versions. The connection is at the audit's watermark. */
   static List<String> faults(Statement statement, VerifySlice slice, long floor)
       throws SQLException {
-    return faults(statement, slice, floor, "latest." + Identifiers.quote(slice.table()));
+    try {
+      return faults(statement, slice, floor, "latest." + Identifiers.quote(slice.table()));
+    } catch (SQLException failure) {
+      // No reader gets those rows either, so there is nothing to compare.
+      if (String.valueOf(failure.getMessage()).contains(UnsavedKeys.MAY_HAVE_AMENDED)) {
+        return List.of();
+      }
+      throw failure;
+    }
   }
 
   /** The same, for a relation that claims to have the latest rows. */

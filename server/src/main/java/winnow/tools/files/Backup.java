@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,7 @@ import winnow.base.host.Presence;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.CountedCut;
 import winnow.door.session.backup.SavedStamps;
@@ -49,6 +51,7 @@ public final class Backup {
   private final PrintWriter out;
   private final Queue<Part> parts = new ConcurrentLinkedQueue<>();
   private final AtomicLong rows = new AtomicLong();
+  private boolean takesOver;
   private long lostPages;
   private long savedNanos = System.nanoTime();
 
@@ -57,6 +60,12 @@ public final class Backup {
     this.folder = folder;
     this.progress = progress;
     this.out = out;
+  }
+
+  /** Whether expire_after_backup is to wait for this folder from now on, in place of another. */
+  public Backup takingOver(boolean yes) {
+    takesOver = yes;
+    return this;
   }
 
   public void run() throws SQLException, IOException {
@@ -69,13 +78,17 @@ public final class Backup {
     }
     try (FileChannel lock =
         FileChannel.open(
-            folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            folder.resolve("lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE)) {
       if (lock.tryLock() == null) {
         throw Problems.of("another backup is writing to " + folder);
       }
+      String name = BackupFolder.name(folder, lock);
       for (int cuts = 1; ; cuts++) {
         try {
-          if (save()) {
+          if (save(name)) {
             return;
           }
         } catch (SQLException failure) {
@@ -98,13 +111,13 @@ public final class Backup {
   }
 
   /** Returns false if keys have gone meanwhile, so that it takes a later cut. */
-  private boolean save() throws SQLException, IOException {
+  private boolean save(String name) throws SQLException, IOException {
     CountedCut counted = cut();
     BackupCut cut = counted.cut();
     BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
     BackupManifest earlier = runs.begin(cut);
     List<Span> missing = BackupPlan.missing(crew, earlier, cut);
-    Catalog later = cut().cut().catalog();
+    Catalog later = look().catalog();
     if (runs.dropStrandedParts(earlier, later)
         || !BackupPlan.addsUp(earlier, missing, counted, later)) {
       return false;
@@ -112,13 +125,16 @@ public final class Backup {
     extend(earlier, cut.catalog(), missing);
     BackupCut saved =
         counted.having(
-            table -> sum(table, Part::rows), table -> sum(table, p -> p.rows() - p.winners()));
+            table -> sum(table, Part::rows),
+            table -> sum(table, p -> p.rows() - p.winners()),
+            BackupTable.all(earlier, null).stream()
+                .collect(Collectors.toMap(old -> old.table().id(), BackupTable::unsaved)));
     BackupManifest finished = withParts(earlier).finished(saved, times(earlier, cut));
     // The retries may have outlasted a restart of all nodes from older copies.
-    runs.requireHistory(cut, cut().cut());
+    runs.requireHistory(cut, look());
     runs.finish(finished);
     if (cut.hasPasswords()) {
-      announce(cut);
+      announce(cut, name);
     }
     out.printf(
         "%,d rows added, from watermark %s to %s%n",
@@ -157,15 +173,44 @@ public final class Backup {
   }
 
   /** Lets the rows expire that {@code expire_after_backup} holds back. */
-  private void announce(BackupCut cut) throws SQLException, IOException {
+  private void announce(BackupCut cut, String name) throws SQLException, IOException {
     for (List<Table> some : Lists.partition(cut.tables(), TABLES_AT_ONCE)) {
       String ids = Joiner.on(',').join(Lists.transform(some, Table::id));
-      crew.control().number(BackupCalls.of("backup_finish", cut.cluster(), cut.watermark(), ids));
+      String call =
+          BackupCalls.of(
+              "backup_finish", cut.cluster(), cut.watermark(), ids, name, takesOver ? 1 : 0);
+      Optional<String> awaited =
+          crew.ask(open -> BackupCalls.ifKnown(open, call, row -> row.getString(1)));
+      if (!awaited.equals(Optional.of(name))) {
+        warnOfWaitingRows(cut, awaited);
+        return;
+      }
+    }
+  }
+
+  private void warnOfWaitingRows(BackupCut cut, Optional<String> awaited) {
+    if (cut.tables().stream().anyMatch(TableLifetime::waitsForBackup)) {
+      out.println(
+          "Warning: this backup lets no rows expire. expire_after_backup waits for "
+              + awaited
+                  .map(other -> "the folder " + other + ", unless you say --take-over.")
+                  .orElse("one that ends through an upgraded node."));
     }
   }
 
   private CountedCut cut() throws SQLException, IOException {
-    return CountedCut.FORMAT.open(crew.control().bytes(BackupCalls.of("backup_begin")));
+    BackupCrew.Question<byte[]> begin =
+        open ->
+            Client.query(open, BackupCalls.of("backup_begin"), row -> row.getBytes(1)).getFirst();
+    return CountedCut.FORMAT.open(crew.ask(open -> BackupCalls.afterLoads(open, begin)));
+  }
+
+  /** The present catalog and history, which may end within a large transaction. */
+  private BackupCut look() throws SQLException, IOException {
+    String call = BackupCalls.of("backup_begin", "at once");
+    Optional<byte[]> sealed =
+        crew.ask(open -> BackupCalls.ifKnown(open, call, row -> row.getBytes(1)));
+    return (sealed.isPresent() ? CountedCut.FORMAT.open(sealed.get()) : cut()).cut();
   }
 
   private void extend(BackupManifest earlier, Catalog catalog, List<Span> missing)

@@ -5,7 +5,10 @@ import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import winnow.base.row.SqlState;
+import winnow.door.session.backup.CutPoint;
 
 /** Calls of the procedures by which nodes make and restore backups. */
 final class BackupCalls {
@@ -17,6 +20,32 @@ final class BackupCalls {
     return Arrays.stream(arguments)
         .map(argument -> Client.literal(argument.toString()))
         .collect(Collectors.joining(", ", "CALL sys." + procedure + "(", ")"));
+  }
+
+  /** The answer of a call, or none from a node of 0.6.0, which lacks its procedure. */
+  static <T> Optional<T> ifKnown(Connection open, String call, Client.RowReader<T> reader)
+      throws SQLException {
+    try {
+      return Optional.of(Client.query(open, call, reader).getFirst());
+    } catch (SQLException failure) {
+      if (!SqlState.UNDEFINED_FUNCTION.code().equals(failure.getSQLState())) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Asks again for as long as the answer waits for a large transaction that is moving. */
+  static <T> T afterLoads(Connection open, BackupCrew.Question<T> question) throws SQLException {
+    while (true) {
+      try {
+        return question.ask(open);
+      } catch (SQLException failure) {
+        if (!String.valueOf(failure.getMessage()).contains(CutPoint.LOAD_IS_SHOWING)) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Runs a statement that takes data as COPY does, and closes the data. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Presence;
 import winnow.base.row.Table;
@@ -16,6 +17,7 @@ import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.UnsavedKeys;
 import winnow.door.session.backup.BackupCut;
 import winnow.door.session.backup.PartChunk;
 import winnow.door.session.backup.SavedStamps;
@@ -88,6 +90,10 @@ public record BackupManifest(
 
   long watermark() {
     return cut == null ? 0 : cut.watermark();
+  }
+
+  UnsavedKeys unsavedOf(Table table) {
+    return UnsavedKeys.of(cut == null ? Map.of() : cut.properties(), table.id());
   }
 
   BackupManifest withParts(List<Part> others) {

@@ -1,6 +1,7 @@
 package winnow.tools.files;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,9 +12,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Presence;
 import winnow.base.row.Table;
+import winnow.base.row.TableOption;
 import winnow.base.wire.OldFormat;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.UnsavedKeys;
 import winnow.door.session.backup.BackupCut;
 
 /**
@@ -22,6 +25,7 @@ import winnow.door.session.backup.BackupCut;
  * @param hasNumbers false if a release before 0.4.0 saved it. Its files then hold the rows in order
  *     but without their numbers, in COPY's text form with times in UTC, compressed by Zstandard.
  * @param expired the files of rows that had expired when they were saved, which hold only keys
+ * @param doubtfulFiles how many of {@code files} have rows that unsaved keys may have amended
  */
 record BackupTable(
     Table table,
@@ -30,7 +34,9 @@ record BackupTable(
     boolean hasNumbers,
     List<Stored> files,
     List<Stored> expired,
-    ClosedPeriod closed) {
+    ClosedPeriod closed,
+    UnsavedKeys unsaved,
+    int doubtfulFiles) {
   private static final String OLD_FILE = "manifest";
   private static final OldFormat<Version1> OLD_FORMAT =
       new OldFormat<>("backup", 1, Version1.class);
@@ -74,7 +80,9 @@ record BackupTable(
                   false,
                   saved.files,
                   List.of(),
-                  ClosedPeriod.NONE));
+                  ClosedPeriod.NONE,
+                  new UnsavedKeys(0, 0),
+                  0));
         }
       }
     }
@@ -86,11 +94,16 @@ record BackupTable(
       BackupManifest manifest, Table table, boolean dropped, long at, ClosedPeriod closed) {
     List<Stored> files = new ArrayList<>();
     List<Stored> expired = new ArrayList<>();
+    UnsavedKeys unsaved = manifest.unsavedOf(table);
+    int doubtful = 0;
     for (BackupManifest.Part p : manifest.partsOf(table, at)) {
+      if (table.isVersioned() && !p.keysOnly() && p.from() < unsaved.below()) {
+        doubtful++;
+      }
       (p.keysOnly() ? expired : files)
           .add(new Stored(p.file(), p.columns(), p.rows(), p.winners(), p.sha256()));
     }
-    return new BackupTable(table, dropped, at, true, files, expired, closed);
+    return new BackupTable(table, dropped, at, true, files, expired, closed, unsaved, doubtful);
   }
 
   long rows() {
@@ -119,6 +132,14 @@ record BackupTable(
         expired.isEmpty() ? "" : ", and only the keys of %,d more".formatted(expiredKeys());
     return "%s: %,d winners%s%s"
         .formatted(label(), winners(), keys, dropped ? ", dropped since" : "");
+  }
+
+  void reportRulesOff(PrintWriter out) {
+    for (TableOption rule : List.of(TableOption.RETENTION, TableOption.CLOSE_AFTER)) {
+      if (table.option(rule) != null) {
+        out.printf("  Its %s is off, until you set it again.%n", rule.sqlName());
+      }
+    }
   }
 
   /** Reads every file, and fails unless each is as it was written. */

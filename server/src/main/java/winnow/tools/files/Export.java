@@ -48,13 +48,13 @@ public final class Export {
       return writeAt(crew, asOf, query, file, name, notes);
     }
     try {
-      return writeAt(crew, crew.ask(Export::freshWatermark), query, file, name, notes);
+      return writeAt(crew, crew.ask(open -> freshWatermark(open, query)), query, file, name, notes);
     } catch (SQLException failure) {
       if (!RowFloor.EXPIRED.code().equals(failure.getSQLState())) {
         throw failure;
       }
       // A retention moves in steps, so the second try has until the next one.
-      return writeAt(crew, crew.ask(Export::freshWatermark), query, file, name, notes);
+      return writeAt(crew, crew.ask(open -> freshWatermark(open, query)), query, file, name, notes);
     }
   }
 
@@ -87,10 +87,17 @@ public final class Export {
         : text(open, query, file, name);
   }
 
-  /** One that covers every acknowledged row. While it is held back, the server refuses. */
-  private static long freshWatermark(Connection open) throws SQLException {
+  /**
+   * One that covers every acknowledged row, and splits no transaction in what the query reads.
+   * While it is held back, the server refuses.
+   */
+  private static long freshWatermark(Connection open, String query) throws SQLException {
     Client.execute(open, "SET winnow.fresh = on");
-    return Client.query(open, "SELECT watermark()", row -> row.getLong(1)).getFirst();
+    long fresh = Client.query(open, "SELECT watermark()", row -> row.getLong(1)).getFirst();
+    String call = BackupCalls.of("export_begin", query);
+    return BackupCalls.afterLoads(
+            open, same -> BackupCalls.ifKnown(same, call, row -> row.getLong(1)))
+        .orElse(fresh);
   }
 
   private static long text(Connection open, String query, Path file, String name)

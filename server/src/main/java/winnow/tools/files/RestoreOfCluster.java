@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import winnow.base.row.Table;
-import winnow.base.row.TableOption;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.catalog.RowFloor;
@@ -206,11 +205,7 @@ final class RestoreOfCluster {
             "  The backup also has %,d of its expired rows, which --table with --as restores.%n",
             saved.rows() - shownRows(saved));
       }
-      for (TableOption rule : List.of(TableOption.RETENTION, TableOption.CLOSE_AFTER)) {
-        if (saved.table().option(rule) != null) {
-          out.printf("  Its %s is off, until you set it again.%n", rule.sqlName());
-        }
-      }
+      saved.reportRulesOff(out);
     }
     out.printf(
         "Every _seq and watermark %s %s is as it was. New rows are numbered from %s.%n",

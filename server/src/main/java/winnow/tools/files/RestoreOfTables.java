@@ -92,16 +92,17 @@ final class RestoreOfTables {
             return true;
           });
     }
-    for (Stored file : table.saved().files()) {
-      long rowsBefore = rows;
+    List<Stored> files = table.saved().files();
+    int doubtful = table.saved().doubtfulFiles();
+    long afterDoubtful = addAppends(table, files.subList(0, doubtful), rows, steps);
+    if (table.saved().unsaved().rows() > 0) {
       steps.add(
           open -> {
-            table.append(open, folder, file, rowsBefore);
-            sent.addAndGet(file.rows());
+            table.noteUnsaved(open, afterDoubtful);
             return true;
           });
-      rows += file.rows();
     }
+    addAppends(table, files.subList(doubtful, files.size()), afterDoubtful, steps);
     steps.add(
         open -> {
           table.publish(open);
@@ -114,6 +115,28 @@ final class RestoreOfTables {
         () -> progress.show(table.finalName(), (double) sent.get() / all, sent.get()));
     progress.clear();
     out.printf("%s: %,d winners, as in the backup%n", table.finalName(), table.saved().winners());
+    table.saved().reportRulesOff(out);
+    if (doubtful > 0) {
+      out.println(
+          "  The backup may lack amendments of its oldest rows. latest is refused until those expire.");
+    }
     out.flush();
+  }
+
+  /** The files come after so many rows. Returns how many there are with them. */
+  private long addAppends(
+      WorkingTable table, List<Stored> files, long first, List<Client.Work<Boolean>> steps) {
+    long rows = first;
+    for (Stored file : files) {
+      long rowsBefore = rows;
+      steps.add(
+          open -> {
+            table.append(open, folder, file, rowsBefore);
+            sent.addAndGet(file.rows());
+            return true;
+          });
+      rows += file.rows();
+    }
+    return rows;
   }
 }

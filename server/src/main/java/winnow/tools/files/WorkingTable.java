@@ -10,9 +10,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.TableOption;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
@@ -45,6 +47,9 @@ final class WorkingTable {
     this.saved = saved;
     this.finalName = finalName;
     String content = saved.table() + " " + saved.files();
+    if (!saved.expired().isEmpty() || !saved.closed().equals(ClosedPeriod.NONE)) {
+      content += " " + saved.expired() + " " + saved.closed().bound() + " " + saved.unsaved();
+    }
     origin = Hashing.murmur3_128().hashUnencodedChars(content + finalName).toString();
   }
 
@@ -88,6 +93,19 @@ final class WorkingTable {
     }
   }
 
+  /**
+   * Follows the last of the saved table's doubtful files, which end after so many rows. If more
+   * have come already, an earlier try has done it.
+   */
+  void noteUnsaved(Connection open, long rowsBefore) throws SQLException {
+    rows = UNKNOWN;
+    if (takeOver(open) == rowsBefore) {
+      long below = saved.doubtfulFiles() == 0 ? 0 : number(open, "SELECT watermark()");
+      String call = BackupCalls.of("restore_unsaved", name, saved.unsaved().rows(), below);
+      var _ = BackupCalls.ifKnown(open, call, _ -> true);
+    }
+  }
+
   private void send(
       Connection open, String procedure, Path folder, Stored file, long rowsBefore, long fileRows)
       throws SQLException, IOException {
@@ -120,14 +138,32 @@ final class WorkingTable {
     }
     close(open, saved.closed());
     Client.execute(open, BackupCalls.of("restore_note", name, origin));
-    rename(open, name, finalName);
+    Client.execute(open, keptOptions() + renaming(name, finalName));
+  }
+
+  /** They come with the name, since expire_after_backup would stop another try's expiry of keys. */
+  private String keptOptions() {
+    StringJoiner options =
+        new StringJoiner(", ", "ALTER TABLE " + name + " SET (", "); ").setEmptyValue("");
+    for (TableOption option : List.of(TableOption.EXPIRE_AFTER_BACKUP, TableOption.CLOSE_COLUMN)) {
+      String value = saved.table().shownOptions().get(option.sqlName());
+      if (value != null) {
+        options.add(option.sqlName() + " = " + Client.literal(value));
+      }
+    }
+    return options.toString();
   }
 
   private void close(Connection open, ClosedPeriod closed) throws SQLException {
     if (!closed.equals(ClosedPeriod.NONE)) {
       String column = Identifiers.quote(saved.table().fields().get(closed.column()).name());
-      String bound = Client.literal(closed.text(saved.table(), closed.bound()));
-      Client.execute(open, "ALTER TABLE %s CLOSE %s BEFORE %s".formatted(name, column, bound));
+      String bound = closed.text(saved.table(), closed.bound());
+      String call = BackupCalls.of("restore_close", name, closed.column(), bound);
+      if (BackupCalls.ifKnown(open, call, _ -> true).isEmpty()) {
+        Client.execute(
+            open,
+            "ALTER TABLE %s CLOSE %s BEFORE %s".formatted(name, column, Client.literal(bound)));
+      }
     }
   }
 
@@ -144,7 +180,7 @@ final class WorkingTable {
         return 0;
       }
       try {
-        rename(open, earlier.getFirst(), name);
+        Client.execute(open, renaming(earlier.getFirst(), name));
         return count(open, "keys." + name);
       } catch (SQLException failure) {
         // The last try's own renaming may have come late.
@@ -156,8 +192,8 @@ final class WorkingTable {
     }
   }
 
-  private static void rename(Connection open, String from, String to) throws SQLException {
-    Client.execute(open, "ALTER TABLE " + from + " RENAME TO " + Identifiers.quote(to));
+  private static String renaming(String from, String to) {
+    return "ALTER TABLE " + from + " RENAME TO " + Identifiers.quote(to);
   }
 
   private static long count(Connection open, String relation) throws SQLException {

@@ -1,5 +1,6 @@
 package winnow.cluster.ledger.catalog;
 
+import java.util.List;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 
@@ -7,20 +8,30 @@ import winnow.base.row.TableOption;
  * What has left a table, and what may.
  *
  * @param backedUp the highest watermark up to which an admin's finished backup has the table
+ * @param loadSpans see {@link LoadSpans}
  */
-public record TableLifetime(RowFloor floor, long backedUp, ClosedPeriod closed) {
+public record TableLifetime(
+    RowFloor floor, long backedUp, ClosedPeriod closed, List<LoadSpans.Span> loadSpans) {
   public static final TableLifetime ENDLESS =
-      new TableLifetime(RowFloor.NONE, 0, ClosedPeriod.NONE);
+      new TableLifetime(RowFloor.NONE, 0, ClosedPeriod.NONE, List.of());
 
   /** Stands for the sequence number of a change until its commit has taken one. */
   public static final long UNNUMBERED = Long.MAX_VALUE;
 
   public TableLifetime with(RowFloor changed) {
-    return new TableLifetime(changed, backedUp, closed);
+    return new TableLifetime(changed, backedUp, closed, loadSpans);
   }
 
   public TableLifetime with(ClosedPeriod changed) {
-    return new TableLifetime(floor, backedUp, changed);
+    return new TableLifetime(floor, backedUp, changed, loadSpans);
+  }
+
+  public TableLifetime with(LoadSpans changed) {
+    return new TableLifetime(floor, backedUp, closed, changed.spans());
+  }
+
+  public LoadSpans loads() {
+    return new LoadSpans(loadSpans);
   }
 
   /**
@@ -36,11 +47,15 @@ public record TableLifetime(RowFloor floor, long backedUp, ClosedPeriod closed) 
   }
 
   public TableLifetime backedUpTo(long watermark) {
-    return new TableLifetime(floor, Math.max(backedUp, watermark), closed);
+    return new TableLifetime(floor, Math.max(backedUp, watermark), closed, loadSpans);
   }
 
   public long highestFloor(Table table) {
-    return "on".equals(table.option(TableOption.EXPIRE_AFTER_BACKUP)) ? backedUp : Long.MAX_VALUE;
+    return waitsForBackup(table) ? backedUp : Long.MAX_VALUE;
+  }
+
+  public static boolean waitsForBackup(Table table) {
+    return "on".equals(table.option(TableOption.EXPIRE_AFTER_BACKUP));
   }
 
   boolean needsNumber() {
@@ -53,6 +68,6 @@ public record TableLifetime(RowFloor floor, long backedUp, ClosedPeriod closed) 
 
   /** A restored cluster's backups begin anew. */
   TableLifetime restored() {
-    return new TableLifetime(floor, 0, closed);
+    return new TableLifetime(floor, 0, closed, loadSpans);
   }
 }

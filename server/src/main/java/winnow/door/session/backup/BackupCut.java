@@ -37,12 +37,12 @@ public record BackupCut(
     List<CatalogItem> items) {
   public static final Envelope<BackupCut> FORMAT = new Envelope<>("backup cut", 2, BackupCut.class);
 
-  BackupCut with(List<CatalogItem> others) {
+  BackupCut with(Map<String, String> otherProperties, List<CatalogItem> others) {
     return new BackupCut(
         cluster,
         watermark,
         tables,
-        properties,
+        otherProperties,
         hasPasswords,
         subscriptions,
         stampPages,

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.base.row.Batch;
@@ -48,8 +48,6 @@ final class BackupReads {
           new Field("rows", Type.INT8, false),
           new Field("winners", Type.INT8, false));
 
-  private static final long COVER_MILLIS = 10_000;
-
   private final Sessions node;
   private final Session session;
 
@@ -58,16 +56,10 @@ final class BackupReads {
     this.session = session;
   }
 
-  /**
-   * The catalog at the end of a round, once every row that was numbered by then has its verdict.
-   * Within a round the last stamp may still grow, and {@code as_of} would then lower the cut's
-   * number here but not after a restore. The entry that makes a round always leaves no tail.
-   */
-  CountedCut cut() {
-    WinnowException.await(node.ledger().replica().awaitCommitted(COVER_MILLIS));
-    LedgerState state = awaitRounds(later -> later.order().tail().isEmpty());
+  /** The catalog at a {@link CutPoint} that splits no transaction of these tables. */
+  CountedCut cut(LongPredicate wholeTables) {
+    LedgerState state = new CutPoint(node.ledger()).betweenTransactionsOf(wholeTables);
     long numbered = state.order().numbered();
-    awaitWatermark(numbered);
     boolean admin = session.may(Right.ADMIN);
     Catalog catalog = OldCatalog.converted(state.catalog());
     Catalog allowed = admin ? catalog : withoutPasswords(ChangeLog.without(catalog));
@@ -227,19 +219,6 @@ final class BackupReads {
 
   private LedgerState awaitWatermark(long needed) {
     session.transaction().catchUp();
-    return awaitRounds(later -> later.watermark() >= needed);
-  }
-
-  private LedgerState awaitRounds(Predicate<LedgerState> reached) {
-    return WinnowException.await(
-        node.ledger()
-            .await(reached, COVER_MILLIS)
-            .exceptionally(
-                _ -> {
-                  throw new WinnowException(
-                      SqlState.UNAVAILABLE,
-                      "the watermark is held back, so a backup would lack acknowledged rows",
-                      "winnow status shows what it waits for.");
-                }));
+    return new CutPoint(node.ledger()).covering(needed);
   }
 }

@@ -24,6 +24,7 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LoadPause;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
@@ -52,8 +53,9 @@ public final class CatalogRefill {
     if (Restoration.hasFinished(before, backup)) {
       return;
     }
-    if (before.tables().isEmpty()) {
-      cut.tables().forEach(table -> requireNoView(before, table.name()));
+    Catalog saved = cut.catalog();
+    if (before.tables().isEmpty() && Restoration.running(before) == null) {
+      Relations.names(saved).forEach(name -> requireNoView(before, name));
     }
     WinnowException.await(propose(ledger, new RestorationCommand.Begin(backup)));
     Set<String> present = ledger.state().catalog().tables().keySet();
@@ -69,10 +71,10 @@ public final class CatalogRefill {
                   .map(create -> propose(ledger, new RestorationCommand.Within(backup, create)))
                   .toArray(CompletableFuture[]::new)));
     }
-    Catalog saved = cut.catalog();
     Catalog now = ledger.state().catalog();
     Map<String, String> properties = withNewIds(saved.properties(), cut, now);
     properties.putAll(cut.endProperties());
+    properties.keySet().removeAll(Set.of(AwaitedFolder.PROPERTY, LoadPause.PROPERTY));
     inEntries(
         ledger,
         properties.entrySet(),
@@ -111,12 +113,15 @@ public final class CatalogRefill {
     }
   }
 
-  /** Once the restore has begun, nobody could drop the view. */
+  /**
+   * Its grants would pass to the backup's relation, and once the restore has begun, nobody could
+   * drop it.
+   */
   private static void requireNoView(Catalog catalog, String name) {
     if (Relations.fields(catalog, name) != null) {
       throw new WinnowException(
           SqlState.DUPLICATE_TABLE,
-          "view \"" + name + "\" has the name of a table of the backup",
+          "view \"" + name + "\" has the name of a table or view of the backup",
           "Drop it, and restore again.");
     }
   }

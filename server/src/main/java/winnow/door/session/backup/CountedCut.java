@@ -3,11 +3,14 @@ package winnow.door.session.backup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.catalog.CatalogItem;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.TableLifetime;
+import winnow.cluster.ledger.catalog.UnsavedKeys;
 
 /**
  * A cut, with what a backup of it must add up to.
@@ -25,9 +28,16 @@ public record CountedCut(BackupCut cut, Map<Long, Long> rows, Map<Long, Long> lo
   }
 
   /**
-   * The cut of a backup that has so many rows and losers. Its floors count no others as expired.
+   * The cut of a backup that has so many rows and losers. Its floors count no others as expired:
+   * those are its {@link UnsavedKeys}.
+   *
+   * @param before what the folder's run before lacked, by table id
    */
-  public BackupCut having(LongUnaryOperator savedRows, LongUnaryOperator savedLosers) {
+  public BackupCut having(
+      LongUnaryOperator savedRows, LongUnaryOperator savedLosers, Map<Long, UnsavedKeys> before) {
+    Map<String, String> properties = new TreeMap<>();
+    before.forEach((table, unsaved) -> properties.putAll(unsaved.properties(table)));
+    properties.putAll(cut.properties());
     List<CatalogItem> items = new ArrayList<>(cut.items());
     items.replaceAll(
         item -> {
@@ -35,13 +45,24 @@ public record CountedCut(BackupCut cut, Map<Long, Long> rows, Map<Long, Long> lo
               || !losers.containsKey(table)) {
             return item;
           }
+          long missing = rows.getOrDefault(table, 0L) - savedRows.applyAsLong(table);
+          properties.putAll(unsaved(table, missing, lifetime, before.get(table)).properties(table));
           RowFloor.Expired all = lifetime.floor().expired();
           var saved =
               new RowFloor.Expired(
-                  all.rows() - rows.getOrDefault(table, 0L) + savedRows.applyAsLong(table),
+                  all.rows() - missing,
                   all.losers() - losers.get(table) + savedLosers.applyAsLong(table));
           return new CatalogItem.OfLifetime(table, lifetime.with(lifetime.floor().with(saved)));
         });
-    return cut.with(items);
+    return cut.with(properties, items);
+  }
+
+  private UnsavedKeys unsaved(
+      long table, long missing, TableLifetime lifetime, @Nullable UnsavedKeys before) {
+    UnsavedKeys ofCluster = UnsavedKeys.of(cut.properties(), table);
+    UnsavedKeys known = before == null ? ofCluster : before;
+    long all = ofCluster.rows() + missing;
+    long below = all > known.rows() ? lifetime.floor().seq() : 0;
+    return new UnsavedKeys(all, Math.max(below, Math.max(known.below(), ofCluster.below())));
   }
 }

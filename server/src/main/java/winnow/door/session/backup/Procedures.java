@@ -1,17 +1,22 @@
 package winnow.door.session.backup;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -25,11 +30,15 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.ClosingCommand;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.Right;
+import winnow.cluster.ledger.catalog.UnsavedKeys;
 import winnow.cluster.time.AgreedTime;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.CopyOptions;
@@ -40,9 +49,11 @@ import winnow.door.session.Prepared;
 import winnow.door.session.Result;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
+import winnow.door.session.role.Privilege;
 import winnow.door.session.role.Roles;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.Outcomes;
+import winnow.query.engine.QueryEngine;
 import winnow.verdict.shard.IndexProgress;
 
 /**
@@ -72,7 +83,10 @@ public final class Procedures {
   public Prepared prepare(String name) {
     return switch (name + "/" + arguments.size()) {
       case "require_reader/0" -> bytes(() -> new byte[0]);
-      case "backup_begin/0" -> bytes(() -> CountedCut.FORMAT.seal(cut()));
+      case "backup_begin/0" -> bytes(() -> CountedCut.FORMAT.seal(cut(_ -> true)));
+      // For a look at the catalog or the history, which need not wait for any load.
+      case "backup_begin/1" -> bytes(() -> CountedCut.FORMAT.seal(cut(_ -> false)));
+      case "export_begin/1" -> row(Type.INT8, () -> exportWatermark(text(0)));
       case "backup_counts/5" ->
           rows(
               BackupReads.COUNTS,
@@ -88,7 +102,10 @@ public final class Procedures {
                       number(3),
                       number(4),
                       name.equals("backup_keys")));
-      case "backup_finish/3" -> row(Type.INT8, () -> noteBackup(text(0), number(1), text(2)));
+      case "backup_finish/3" ->
+          row(Type.TEXT, () -> noteBackup(text(0), number(1), text(2), null, false));
+      case "backup_finish/5" ->
+          row(Type.TEXT, () -> noteBackup(text(0), number(1), text(2), text(3), number(4) == 1));
       case "restore_begin/1" -> sealed(BackupCut.FORMAT, this::begin);
       case "restore_stamps/2" ->
           sealed(SavedStamps.FORMAT, saved -> saved.restore(node.ledger(), text(0)));
@@ -104,6 +121,9 @@ public final class Procedures {
           copyIn(source -> append(text(0), number(1), number(2), winnersOf(source)));
       case "restore_text/3" ->
           copyIn(source -> append(text(0), number(1), number(2), oldPart(source)));
+      case "restore_close/3" -> answer(() -> close(text(0), number(1), text(2)));
+      case "restore_unsaved/3" ->
+          answer(() -> noteUnsaved(text(0), new UnsavedKeys(number(1), number(2))));
       case "restore_note/2" -> answer(() -> noteOrigin(text(0), text(1)));
       case "restore_noted/2" -> answer(() -> hasOrigin(text(0), text(1)) ? 1 : 0);
       default ->
@@ -113,14 +133,34 @@ public final class Procedures {
     };
   }
 
-  private CountedCut cut() {
+  private CountedCut cut(LongPredicate wholeTables) {
     Restoration.requireNone(session.transaction().catchUp().catalog());
     tick();
-    return reads.cut();
+    return reads.cut(wholeTables);
   }
 
-  /** Lets the rows expire that waited for this backup. The tables' ids are joined by commas. */
-  private Batch noteBackup(String cluster, long watermark, String tables) {
+  private Batch exportWatermark(String query) {
+    Set<Long> tables = tablesOf(session.transaction().catchUp().catalog(), query);
+    LedgerState state = new CutPoint(node.ledger()).betweenTransactionsOf(tables::contains);
+    return Batch.of(LongColumn.of(state.order().numbered()));
+  }
+
+  private Set<Long> tablesOf(Catalog catalog, String query) {
+    try {
+      QueryEngine.Prepared plan = node.engine().prepare(catalog, query, List.of());
+      plan.relations().forEach(name -> session.access().require(catalog, Privilege.SELECT, name));
+      return plan.tables();
+    } catch (WinnowException refusedAgainWhenItRuns) {
+      return Set.of();
+    }
+  }
+
+  /**
+   * Lets the rows expire that waited for this backup. The tables' ids are joined by commas. Returns
+   * the name of the {@link AwaitedFolder}.
+   */
+  private Batch noteBackup(
+      String cluster, long watermark, String tables, @Nullable String folder, boolean takeOver) {
     LedgerState state = session.transaction().catchUp();
     session.require(Right.ADMIN, "let rows expire");
     if (!cluster.equals(Long.toString(state.cluster().id()))) {
@@ -134,7 +174,12 @@ public final class Procedures {
             .filter(id -> state.catalog().table(id) != null)
             .toList();
     var note = new LifetimeCommand.NoteBackup(ids, watermark);
-    return Batch.of(LongColumn.of(WinnowException.await(node.ledger().propose(note))));
+    String awaited = AwaitedFolder.note(node.ledger(), note, folder, takeOver);
+    return oneValue(Strings.nullToEmpty(awaited).getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static Batch oneValue(byte[] value) {
+    return Batch.of(new BytesColumn(value, new int[] {0, value.length}, null, 1));
   }
 
   private byte[] stamps(long from, long to) {
@@ -254,6 +299,25 @@ public final class Procedures {
         new CopyReader(source, target.forSavedRows(), text, ZoneOffset.UTC, node.memory());
   }
 
+  /** Closes a saved period, although it may not have ended by this cluster's clocks. */
+  private long close(String name, long column, String before) {
+    Table table = session.table(name);
+    Type type = firstFields(table, column + 1).getLast().type();
+    long bound = ClosedPeriod.read(type, before, ZoneOffset.UTC);
+    return commit(Stream.of(new ClosingCommand.CloseBefore(table.id(), (int) column, bound)));
+  }
+
+  private long noteUnsaved(String name, UnsavedKeys unsaved) {
+    return commit(
+        unsaved.properties(session.table(name).id()).entrySet().stream()
+            .map(one -> new CatalogCommand.SetProperty(one.getKey(), one.getValue())));
+  }
+
+  private long commit(Stream<CatalogCommand> changes) {
+    var steps = changes.map(change -> new CatalogCommit.Step(change, null)).toList();
+    return WinnowException.await(node.ledger().propose(new CatalogCommit(steps, List.of())));
+  }
+
   /** Records that a table has all the rows of a saved one, for a restore that is run again. */
   private long noteOrigin(String name, String origin) {
     String property = originOf(session.table(name));
@@ -318,8 +382,7 @@ public final class Procedures {
         () -> {
           session.transaction().catchUpOnce();
           session.require(Right.READER, "read all tables");
-          byte[] value = backupStep.get();
-          return Batch.of(new BytesColumn(value, new int[] {0, value.length}, null, 1));
+          return oneValue(backupStep.get());
         });
   }
 

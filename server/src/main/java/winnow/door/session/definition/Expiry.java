@@ -15,6 +15,8 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.CatalogObjects;
+import winnow.cluster.ledger.catalog.LoadSpans;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.door.session.ExpiryCutOff;
 import winnow.door.session.Notice;
@@ -24,10 +26,23 @@ import winnow.query.engine.QueryEngine;
 
 /** Raises a table's floor in a session's transaction. */
 record Expiry(Sessions node, CatalogEdit edit) {
+  /** A past watermark, lowered until it splits no large transaction of the table. */
+  static long betweenTransactions(Sessions node, LedgerState state, Table table, long watermark) {
+    CatalogObjects objects = state.catalog().objects();
+    LoadSpans loads = objects.lifetimeOf(table.id()).loads();
+    long seq = watermark;
+    while (loads.outside(seq) < seq) {
+      seq = node.stamps().outsideTransactions(state.timeline(), loads.outside(seq));
+    }
+    // The rows that a table was made with are numbered before it shows.
+    return seq < objects.past().of(table.id()).firstWatermark() ? 0 : seq;
+  }
+
   /** Runs the statement, and tells the client what it does. */
   void run(Table table, Statement.Expire statement) {
-    long seq = ExpiryCutOff.of(node, edit.session(), statement);
+    long cutOff = ExpiryCutOff.of(node, edit.session(), statement);
     LedgerState state = newest();
+    long seq = betweenTransactions(node, state, table, cutOff);
     RowFloor floor = state.catalog().floorOf(table.id());
     if (seq <= floor.seq()) {
       note("table \"%s\" has no rows below %d, skipping".formatted(table.name(), seq));

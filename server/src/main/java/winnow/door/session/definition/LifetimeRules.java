@@ -15,9 +15,11 @@ import org.slf4j.LoggerFactory;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Backlog;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LoadPause;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.cluster.time.CountedTime;
@@ -144,11 +146,16 @@ public final class LifetimeRules {
     LedgerState state = node.ledger().state();
     TableLifetime lifetime = state.catalog().objects().lifetimeOf(table.id());
     KeptTime kept = KeptTime.parse(TableOption.RETENTION, retention);
-    long seq =
+    long due =
         Math.min(
             now.watermarkOfAge(
                 kept::before, cutOff -> node.stamps().watermarkReachedBy(state.timeline(), cutOff)),
             lifetime.highestFloor(table));
+    if (lifetime.loads().isOpenAt(due)
+        && Backlog.showing(state, id -> id == table.id()).size() > 1) {
+      LoadPause.ask(node.ledger());
+    }
+    long seq = Expiry.betweenTransactions(node, state, table, due);
     if (seq > Math.max(lifetime.floor().seq(), reached.getOrDefault(table.id(), 0L))) {
       commit(edit -> new Expiry(node, edit).unlessEmpty(table, seq, retention));
       reached.put(table.id(), seq);

@@ -1,0 +1,15 @@
+# A backup, an export or a floor kept a part of one transaction
+
+**Found by** the testers of leads and of recorded histories (models).
+
+**How it showed.** A backup beside a COPY of 4 million rows restored 1.9 million, and `verify` passed. `EXPIRE BEFORE` and `retention` removed the first part of such a load, also of one that had made its table.
+
+**Cause.** All three avoided only the inside of a round. A large transaction is numbered over many rounds, and nothing recorded where.
+
+**Fix.** Backups and exports wait for a round's end with no such transaction under way (`CutPoint`). From level 2 on, the ledger notes each one's span in its tables' lifetimes, and a cut-off inside is lowered to its start. One below the watermark at which a table first showed with its rows counts as 0, at any level.
+
+Waiting alone would never end beside loads that overlap. So once the oldest has ended, the waiter asks new ones to pause (`LoadPause`). Leaving the partial rows out of a backup cannot work, since later rows may have lost to them.
+
+**Cost.** A backup or export waits for loads, and large loads can wait for each other meanwhile. Rows of a span expire as late as its last. Loads from before FINALIZE have no span, so a floor can still split those.
+
+**Test.** `WholeLoadsTest`.

@@ -1,0 +1,15 @@
+# Rows expired that the archive lacked, despite `expire_after_backup`
+
+**Found by** a reading of the manual (by a model), and then a run.
+
+**How it showed.** A backup to a second folder let 100 rows expire. The usual folder then got only their keys.
+
+**Cause.** The ledger noted the highest watermark of any admin's backup.
+
+**Fix.** A catalog property names the one folder that counts: the first, until `--take-over` names another. A folder's name is its real path and a random id in it, so neither a copy nor a new folder in its place counts. 0.6.0 ignores both.
+
+**Designs that were dropped.** Counting any folder that has all earlier rows counts the second one too, which is whole. Waiting for all folders lets one trial stop expiry for good.
+
+**Cost.** Who changes folders must say `--take-over`. A run that ends through a node of 0.6.0 lets nothing expire.
+
+**Test.** `BackupGuardsTest.onlyTheFirstFolder…` and `neitherACopy…`.

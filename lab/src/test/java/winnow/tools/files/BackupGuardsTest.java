@@ -1,0 +1,251 @@
+package winnow.tools.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.tools.files.Commands.NOWHERE;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.Pause;
+import winnow.node.EmbeddedNode;
+
+/** A backup and its restores keep what guards a table against loss and duplicates. */
+@Timeout(120)
+class BackupGuardsTest {
+  private static final String COUNTS =
+      "SELECT expired_rows, forgotten_rows FROM sys.tables WHERE name = '%s'";
+
+  @TempDir Path dir;
+  private EmbeddedNode node;
+  private Connection db;
+  private Path backup;
+
+  @BeforeEach
+  void start() throws Exception {
+    backup = dir.resolve("backup");
+    start("first");
+  }
+
+  private void start(String name) throws Exception {
+    node = EmbeddedNode.start(dir.resolve(name), "extent.rows=100", "expiry.graceMillis=0");
+    db = node.connect(0);
+  }
+
+  @AfterEach
+  void stop() throws SQLException {
+    db.close();
+    node.close();
+  }
+
+  @Test
+  void onlyTheFirstFolderLetsRowsExpireUntilAnotherTakesOver() throws Exception {
+    create("WITH (expire_after_backup = on)");
+    run("backup", backup);
+    insert("t", 1, 1);
+    assertThat(run("backup", dir.resolve("trial"))).contains("lets no rows expire");
+    assertExpiryWaits("t");
+    run("backup", backup);
+    expire("t");
+
+    insert("t", 2, 1);
+    run("backup", dir.resolve("trial"), "--take-over");
+    expire("t");
+    insert("t", 3, 1);
+    run("backup", backup);
+    assertExpiryWaits("t");
+  }
+
+  @Test
+  void neitherACopyOfTheFolderNorANewOneInItsPlaceLetsRowsExpire() throws Exception {
+    create("WITH (expire_after_backup = on)");
+    run("backup", backup);
+    insert("t", 1, 1);
+    run("backup", Files.move(backup, dir.resolve("copy")));
+    run("backup", backup);
+    assertExpiryWaits("t");
+  }
+
+  @Test
+  void bothRestoresKeepRowsUntilANewFolderHasThem() throws Exception {
+    create("WITH (expire_after_backup = on, close_column = day, retention = '1 day')");
+    insert("t", 1, 1);
+    run("backup", backup);
+    restoreIntoANewCluster();
+    String said = run("restore", backup, "--table=t", "--as=saved");
+    assertExpiryWaits("t");
+    assertExpiryWaits("saved");
+    assertThat(said).contains("retention is off");
+    assertThat(rows(db, "SELECT name FROM sys.table_options WHERE table_name = 'saved'"))
+        .containsExactlyInAnyOrder("expire_after_backup", "close_column");
+    run("backup", dir.resolve("next"));
+    expire("saved");
+  }
+
+  @Test
+  void aTableGetsTheKeysThatABackupAddedWhileItsRestoreWasInterrupted() throws Exception {
+    create("");
+    insert("t", 1, 1);
+    run("backup", backup);
+    Meddling stop =
+        new Meddling(
+            "count.* FROM restoring",
+            () -> {
+              throw new SQLException("stopped", "57014");
+            });
+    try (BackupCrew crew = crew(stop)) {
+      Restore restore = new Restore(backup, List.of("t"), NOWHERE);
+      assertThatThrownBy(() -> restore.into(crew, "saved", new Progress(NOWHERE)))
+          .hasMessage("stopped");
+    }
+    insert("t", 2, 1);
+    expire("t");
+    run("backup", backup);
+
+    run("restore", backup, "--table=t", "--as=saved");
+    assertThat(number(db, "SELECT count(*) FROM excluded.saved")).isZero();
+    insert("saved", 2, 1);
+    assertThat(rows(db, "SELECT count(*), max(day) FROM saved")).containsExactly("100|1");
+  }
+
+  @Test
+  void aPeriodThatWasClosedEastOfUtcIsRestored() throws Exception {
+    execute(db, "CREATE TABLE t (at timestamp PRIMARY KEY); SET TIME ZONE 'Asia/Tokyo'");
+    String bound = rows(db, "SELECT (localtimestamp - interval '1 hour')::text").getFirst();
+    execute(db, "ALTER TABLE t CLOSE at BEFORE '" + bound + "'");
+    run("backup", backup);
+    run("restore", backup, "--table=t", "--as=saved");
+    assertThat(rows(db, "SELECT closed_before FROM sys.tables")).containsExactly(bound, bound);
+  }
+
+  @Test
+  void spentKeysThatTheBackupHasLeaveARestoredCluster() throws Exception {
+    create("");
+    insert("t", 1, 1);
+    run("backup", backup);
+    spendFirstDay(100);
+    run("backup", backup);
+    stop();
+    start("second");
+    // The leader gets to see the closed period before any row is there.
+    try (BackupCrew crew = crew(new Meddling("restore_reach", () -> Pause.millis(3000)))) {
+      new Restore(backup, List.of(), NOWHERE).into(crew, null, new Progress(NOWHERE));
+    }
+    awaitForgotten(100);
+  }
+
+  @Test
+  void keysThatWereSpentBeforeTheBackupStillCountAsExpiredAndForgotten() throws Exception {
+    create("");
+    insert("t", 1, 1);
+    spendFirstDay(100);
+    insert("t", 2, 1);
+    run("backup", backup);
+    run("backup", backup);
+    restoreIntoANewCluster();
+    run("restore", backup, "--table=t", "--as=saved");
+    assertThat(rows(db, COUNTS.formatted("t"))).containsExactly("100|100");
+    assertThat(rows(db, COUNTS.formatted("saved"))).containsExactly("100|100");
+    run("verify");
+  }
+
+  @Test
+  void noVersionShowsAsTheLatestIfTheBackupMayLackItsAmendment() throws Exception {
+    create("WITH (version_column = version)");
+    insert("t", 1, 1);
+    run("backup", backup);
+    insert("t", 1, 2);
+    spendFirstDay(200);
+    insert("t", 2, 1);
+    run("backup", backup);
+    execute(db, "DROP TABLE t");
+    run("backup", backup);
+    run("restore", backup, "--table=t");
+
+    String latest = "SELECT count(*), min(day) FROM latest.t";
+    String refusal =
+        assertThatThrownBy(() -> rows(db, latest))
+            .hasMessageContaining("may have amended")
+            .actual()
+            .getMessage();
+    assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(200);
+    run("verify");
+    execute(db, "ALTER TABLE t " + refusal.replaceAll("(?s).*(EXPIRE BEFORE \\d+).*", "$1"));
+    assertThat(rows(db, latest)).containsExactly("100|2");
+  }
+
+  @Test
+  void aRestoredViewInheritsNoGrantOfItsNamesake() throws Exception {
+    create("");
+    execute(db, "CREATE VIEW secret AS SELECT * FROM t");
+    run("backup", backup);
+    stop();
+    start("second");
+    execute(db, "CREATE VIEW secret AS SELECT 1 AS one; GRANT SELECT ON secret TO PUBLIC");
+    assertThat(Commands.run(node.endpoints(), "restore", backup)).contains("Drop it");
+    execute(db, "DROP VIEW secret");
+    run("restore", backup);
+    assertThat(rows(db, "SELECT * FROM sys.privileges")).noneMatch(row -> row.contains("public"));
+  }
+
+  private void create(String options) throws SQLException {
+    execute(
+        db,
+        "CREATE TABLE t (day int, id int, version int, PRIMARY KEY (day, id, version)) " + options);
+  }
+
+  private void insert(String table, int day, int version) throws SQLException {
+    execute(
+        db,
+        "INSERT INTO %s SELECT %d, g, %d FROM generate_series(1, 100) g"
+            .formatted(table, day, version));
+  }
+
+  private void expire(String table) throws SQLException {
+    execute(db, "ALTER TABLE " + table + " EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+  }
+
+  private void assertExpiryWaits(String table) {
+    assertThatThrownBy(() -> expire(table)).hasMessageContaining("expire_after_backup");
+  }
+
+  private void spendFirstDay(long rows) throws SQLException {
+    execute(db, "ALTER TABLE t CLOSE day BEFORE 2");
+    expire("t");
+    awaitForgotten(rows);
+  }
+
+  private void awaitForgotten(long rows) throws SQLException {
+    for (int tries = 0; number(db, "SELECT forgotten_rows FROM sys.tables") != rows; tries++) {
+      assertThat(tries).as("waits for spent keys to go").isLessThan(400);
+      Pause.millis(100);
+    }
+  }
+
+  private void restoreIntoANewCluster() throws Exception {
+    stop();
+    start("second");
+    run("restore", backup);
+  }
+
+  private BackupCrew crew(Meddling meddling) throws Exception {
+    return new BackupCrew(
+        () -> meddling.with(node.connect(0)), _ -> meddling.with(node.connect(0)), 1);
+  }
+
+  private String run(Object... command) {
+    String said = Commands.run(node.endpoints(), command);
+    assertThat(said).endsWith("exit 0");
+    return said;
+  }
+}
