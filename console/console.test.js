@@ -352,6 +352,21 @@ test("keeps counting resends on a later page, and stays on that page", async () 
   await shows("#resends td", /^late3$/);
 });
 
+test("counts anew after an expiry, and tells of resends that it cannot compare", async () => {
+  await withResends("aging", 25);
+  await page.click("#older");
+  await shows("#resends-note", "11 to 20");
+  const body = "SELECT watermark()";
+  const [[floor]] = (await (await fetch(`${base}query`, { method: "POST", body })).json()).rows;
+  await run(`ALTER TABLE aging EXPIRE BEFORE ${floor};
+    INSERT INTO aging VALUES (1, 'late'), (2, 'late'), (26, 'first'), (26, 'second')`);
+  await shows(
+    "#resends-note",
+    /^2 of all duplicates cannot be compared.* 1 differs. Showing 1 to 1/,
+  );
+  await shows("#resends td", /^second$/);
+});
+
 test("never shows one table's resends under another's name", async () => {
   await withResends("one", 25);
   await withResends("other", 15);

@@ -3,7 +3,7 @@
 Usage: differing.py URL POSITION_FILE TABLE...
 
 Run it every few minutes, and hand its output to node_exporter's textfile collector. The first run
-counts all resends so far.
+counts all resends so far. One whose winner has expired cannot be compared, and counts too.
 """
 
 import sys
@@ -12,7 +12,7 @@ from pathlib import Path
 import psycopg
 from psycopg import sql
 
-COUNT = sql.SQL("SELECT count(*) FROM excluded.{} WHERE _seq >= {} AND _differs")
+COUNT = sql.SQL("SELECT count(*) FROM excluded.{} WHERE _seq >= {} AND _differs IS NOT FALSE")
 LABEL_ESCAPES = str.maketrans({"\\": r"\\", '"': r"\"", "\n": r"\n"})
 
 

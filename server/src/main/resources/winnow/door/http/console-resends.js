@@ -24,6 +24,8 @@ import {
  * @property {number} duplicates how many lie between those
  * @property {number} differing how many of them differ
  * @property {number} newer how many of those are newer than the page
+ * @property {number} uncompared how many duplicates have a winner that has expired
+ * @property {Value} floor the table's, from before the first count
  * @property {bigint} before the sequence number below which the page begins
  */
 
@@ -89,6 +91,7 @@ async function pairWithWinners(table, losers) {
 async function countFurther(view, signal) {
   const [added = {}] = await records(
     "SELECT count(*) AS duplicates, count(*) FILTER (WHERE _differs) AS differing," +
+      " count(*) - count(_differs) AS uncompared," +
       ` watermark() AS mark FROM excluded.${view.table} WHERE _seq >= ${view.until}`,
     signal,
   );
@@ -98,12 +101,33 @@ async function countFurther(view, signal) {
     until,
     duplicates: view.duplicates + Number(added.duplicates),
     differing: view.differing + Number(added.differing),
+    uncompared: view.uncompared + Number(added.uncompared),
     ...(view.newer === 0 ? { before: until } : { newer: view.newer + Number(added.differing) }),
   };
 }
 
+/** @param {AbortSignal} signal */
+async function chosenFloor(signal) {
+  const name = `'${choice.value.replaceAll("'", "''")}'`;
+  const [{ floor = null } = {}] = await records(
+    `SELECT floor, watermark() FROM sys.tables WHERE name = ${name}`,
+    signal,
+  );
+  return floor;
+}
+
+/**
+ * Takes a step from a page, or counts anew if some of the counted rows may have expired.
+ * @param {View} view
+ * @param {typeof countFurther} step
+ * @param {AbortSignal} signal
+ */
+const unlessExpired = async (view, step, signal) =>
+  (await chosenFloor(signal)) === view.floor ? step(view, signal) : firstPage(view.all, signal);
+
 /** @param {boolean} all @param {AbortSignal} signal */
 async function firstPage(all, signal) {
+  const floor = await chosenFloor(signal);
   const table = `"${choice.value.replaceAll('"', '""')}"`;
   const latest = `SELECT _seq FROM excluded.${table} ORDER BY _seq DESC LIMIT ${RECENT_DUPLICATES}`;
   const [{ n, seq } = {}] = await records(
@@ -112,7 +136,7 @@ async function firstPage(all, signal) {
   );
   const since = all || Number(n) < RECENT_DUPLICATES ? 0n : BigInt(seq ?? 0);
   const uncounted = { until: since, before: since, duplicates: 0, differing: 0, newer: 0 };
-  return countFurther({ table, all, since, ...uncounted }, signal);
+  return countFurther({ table, all, since, floor, uncompared: 0, ...uncounted }, signal);
 }
 
 /** @param {View} view @param {AbortSignal} signal @returns {Promise<View>} */
@@ -139,11 +163,16 @@ const between = (view, from, to) =>
   `FROM excluded.${view.table} WHERE _seq >= ${from} AND _seq < ${to} AND _differs ORDER BY 1`;
 
 /** @param {View} view */
-function describe({ since, duplicates, differing, newer }) {
+function describe({ since, duplicates, differing, uncompared, newer }) {
   const among = since > 0n ? `the last ${grouped(duplicates)}` : "all";
   const verb = differing === 1 ? "differs" : "differ";
   const last = Math.min(differing, newer + PAGE_RESENDS);
   const range = differing > 0 ? ` Showing ${grouped(newer + 1)} to ${grouped(last)}.` : "";
+  if (uncompared > 0) {
+    const others = uncompared < duplicates ? ` Of the others, ${grouped(differing)} ${verb}.` : "";
+    const reason = "cannot be compared, since their winners have expired";
+    return `${grouped(uncompared)} of ${among} duplicates ${reason}.${others}${range}`;
+  }
   return `${grouped(differing)} ${verb} among ${among} duplicates.${range}`;
 }
 
@@ -204,13 +233,18 @@ async function load(find, busyNote) {
  * @param {View} view
  */
 const hasShownRows = (view) =>
-  view.all && shown?.all && view.differing - view.newer === shown.differing - shown.newer;
+  view.all &&
+  shown?.all &&
+  view.floor === shown.floor &&
+  view.differing - view.newer === shown.differing - shown.newer;
 
 /** Counts anew. It leaves the user's page, and what the user is waiting for, alone. */
 export async function refreshResends() {
   if (loading || choice.value === "") return;
   const kept = shown?.all || shown?.newer ? shown : null;
-  await load((signal) => (kept ? countFurther(kept, signal) : firstPage(false, signal)));
+  await load((signal) =>
+    kept ? unlessExpired(kept, countFurther, signal) : firstPage(false, signal),
+  );
 }
 
 function followChoice() {
@@ -246,7 +280,7 @@ export async function offerTables() {
 /** @param {typeof olderPage} turn */
 function turnPage(turn) {
   const from = shown;
-  if (from) void load((signal) => turn(from, signal), "Turning the page…");
+  if (from) void load((signal) => unlessExpired(from, turn, signal), "Turning the page…");
 }
 
 export function startResends() {
