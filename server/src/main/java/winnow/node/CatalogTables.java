@@ -5,14 +5,12 @@ import static winnow.query.sql.catalog.RelationOids.KEY_SUFFIX;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
-import winnow.base.value.ArrayText;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.sql.catalog.RelationOids;
@@ -36,24 +34,7 @@ final class CatalogTables {
    * @param added the columns after that relation's
    */
   private record Entry(
-      long oid,
-      String schema,
-      String relation,
-      String kind,
-      List<Field> own,
-      List<Field> added,
-      Map<String, String> options) {
-    Entry(
-        long oid, String schema, String relation, String kind, List<Field> own, List<Field> added) {
-      this(oid, schema, relation, kind, own, added, Map.of());
-    }
-
-    /** As the text of an array. */
-    String optionList() {
-      return options.entrySet().stream()
-          .map(option -> ArrayText.quote(option.getKey() + "=" + option.getValue()))
-          .collect(joining(",", "{", "}"));
-    }
+      long oid, String schema, String relation, String kind, List<Field> own, List<Field> added) {
 
     String name() {
       return kind.equals("i") ? relation + KEY_SUFFIX : relation;
@@ -102,7 +83,6 @@ final class CatalogTables {
             .relation("relation", Entry::relation)
             .text("schema", Entry::schema)
             .text("kind", Entry::kind)
-            .text("options", Entry::optionList)
             .number("columns", Entry::columns),
         Listing.streaming(
                 "pg_catalog._attributes", (state, _) -> entries(state).flatMap(Entry::attributes))
@@ -149,7 +129,7 @@ final class CatalogTables {
             : Stream.empty();
     Stream<Entry> usual =
         Stream.of(
-            new Entry(oid, "public", name, "r", fields, List.of(), table.shownOptions()),
+            new Entry(oid, "public", name, "r", fields, List.of()),
             new Entry(oid + RelationOids.INDEX, "public", name, "i", key, List.of()),
             new Entry(oid + RelationOids.RAW, "raw", name, "v", fields, OF_RAW),
             new Entry(oid + RelationOids.EXCLUDED, "excluded", name, "v", fields, OF_EXCLUDED));

@@ -68,10 +68,7 @@ class DumpedViewsTest {
       assertThat(definition(db, "v0")).endsWith("at >= '2026-01-01 00:00:00-05';");
       assertThat(definition(db, "v10")).endsWith("GROUP BY id, \"t\".\"at\";");
 
-      String dump = folder.resolve("dump").toString();
-      String source = "postgresql://winnow@" + node.endpoints().hosts().getFirst() + "/winnow";
-      run("pg_dump", "-Fc", "-f", dump, source);
-      run("pg_restore", "-d", postgres.endpoints().url(), dump);
+      dumpInto(postgres, node, folder);
       execute(db, "SET TIME ZONE 'Asia/Tokyo'");
       execute(restored, "SET TIME ZONE 'Asia/Tokyo'");
       for (int i = 0; i < QUERIES.size(); i++) {
@@ -116,6 +113,35 @@ class DumpedViewsTest {
         assertThat(definition(member, "late")).isEqualTo(query.formatted(" 00:00:00-05") + ";");
       }
     }
+  }
+
+  @Test
+  void aTableWithOptionsIsRestoredWithItsRows(@TempDir Path folder) throws Exception {
+    try (ProcessCluster node = ProcessCluster.start(folder.resolve("node"), 1);
+        Postgres postgres = Postgres.start("fsync=off");
+        Connection db = node.connect(0);
+        Connection restored = postgres.endpoints().connect(0)) {
+      execute(
+          db,
+          """
+          CREATE TABLE t (day date, v int, void boolean, PRIMARY KEY (day, v))
+            WITH (version_column = v, cancel_column = void, retention = '90 days',
+              expire_after_backup = on, close_column = day, close_after = '100 years');
+          INSERT INTO t VALUES ('2026-01-01', 1), ('2026-01-01', 2)""");
+      List<String> stored = rows(db, "TABLE t");
+
+      dumpInto(postgres, node, folder);
+
+      assertThat(rows(restored, "TABLE t")).hasSize(2).hasSameElementsAs(stored);
+    }
+  }
+
+  private static void dumpInto(Postgres postgres, ProcessCluster node, Path folder)
+      throws IOException {
+    String dump = folder.resolve("dump").toString();
+    String source = "postgresql://winnow@" + node.endpoints().hosts().getFirst() + "/winnow";
+    run("pg_dump", "-Fc", "-f", dump, source);
+    run("pg_restore", "-d", postgres.endpoints().url(), dump);
   }
 
   private static String definition(Connection db, String view) throws SQLException {

@@ -150,11 +150,8 @@ class LatestRowsTest {
     assertThat(rows(db, "SELECT id, note FROM latest.u ORDER BY 1")).containsExactly("a|new", "b|");
     assertThat(rows(db, "TABLE sys.table_options"))
         .containsExactly("u|cancel_column|void", "u|version_column|revision");
-    assertThat(
-            rows(
-                db,
-                "SELECT array_to_string(reloptions, ', ') FROM pg_class WHERE oid = 'u'::regclass"))
-        .containsExactly("cancel_column=void, version_column=revision");
+    assertThat(rows(db, "SELECT name, value FROM sys.table_options WHERE table_name = 'u'"))
+        .containsExactly("cancel_column|void", "version_column|revision");
   }
 
   @Test

@@ -61,8 +61,8 @@ class ExpiredBackupTest {
       assertThat(rows(db, "SELECT * FROM raw.t ORDER BY _seq")).hasSize(150).isEqualTo(shown);
       run(fresh, "restore", backup, "--table", "t", "--as", "saved");
       assertThat(rows(db, ROWS + "saved")).containsExactly("200|1|400");
-      assertThat(rows(db, "SELECT reloptions FROM pg_class WHERE relname IN ('t', 'saved')"))
-          .containsOnly("");
+      assertThat(rows(db, "SELECT name FROM sys.table_options WHERE table_name IN ('t', 'saved')"))
+          .isEmpty();
 
       insert(db, "t", 1, 301, 10);
       insert(db, "saved", 1, 301, 10);

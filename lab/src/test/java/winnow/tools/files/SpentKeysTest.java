@@ -128,7 +128,7 @@ class SpentKeysTest {
       assertThat(run(fresh, 0, "restore", backup)).contains("close_after is off");
       run(fresh, 0, "restore", backup, "--table", "t", "--as", "saved");
 
-      assertThat(rows(db, "SELECT reloptions FROM pg_class"))
+      assertThat(rows(db, "SELECT name FROM sys.table_options"))
           .noneMatch(all -> all.contains("close_after"));
       resendAll(db, "t");
       resendAll(db, "saved");

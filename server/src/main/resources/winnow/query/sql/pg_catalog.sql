@@ -54,7 +54,7 @@ SELECT oid, name AS relname,
   false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
   false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
   CASE WHEN schema = 'public' AND kind <> 'i' THEN acl END AS relacl, 0 AS relallvisible,
-  0::int8 AS relfrozenxid, 0::int8 AS relminmxid, nullif(options, '{}') AS reloptions, NULL AS relpartbound
+  0::int8 AS relfrozenxid, 0::int8 AS relminmxid, NULL AS reloptions, NULL AS relpartbound
 FROM pg_catalog._classes c LEFT JOIN pg_catalog._acls a ON a.relation = c.relation;
 
 CREATE VIEW pg_catalog.pg_attribute AS

@@ -28,8 +28,8 @@ SELECT classid::int8, objid, 0 AS objsubid, refclassid::int8, refobjid::int8, 0 
   SELECT 'pg_namespace'::regclass, oid, 'pg_extension'::regclass, 9000, 'e'
   FROM pg_catalog.pg_namespace WHERE nspname IN ('raw', 'excluded', 'latest', 'sys')
   UNION ALL
-  SELECT 'pg_class'::regclass, relid + place, 'pg_extension'::regclass, 9000, 'e'
-  FROM pg_catalog._tables, (VALUES (3), (4)) f (place)
+  SELECT 'pg_class'::regclass, oid, 'pg_extension'::regclass, 9000, 'e'
+  FROM pg_catalog._classes WHERE schema <> 'public'
   UNION ALL
   SELECT 'pg_class'::regclass, v.oid, 'pg_class'::regclass, r.oid, 'n'
   FROM sys.view_reads reads
