@@ -6,6 +6,6 @@
 
 **Cause.** 0.6.0 changed the folder's format, and nothing checked that a later release would not.
 
-**Fix.** What backups have gained since is in properties and in a file of its own, which 0.6.0 passes over. The rest of a cut comes from a node, which keeps to the cluster's level. A test now holds that. The way back to 0.5.0 still takes a copy of the folder.
+**Fix.** What backups have gained since is in properties and in the lock's file, which 0.6.0 passes over. The rest of a cut comes from a node, which keeps to the cluster's level. A test now holds that. The way back to 0.5.0 still takes a copy of the folder.
 
 **Test.** `BackupBeforeFinalizingTest`.

@@ -77,6 +77,28 @@ class BackupGuardsTest {
   }
 
   @Test
+  void rowsThatExpireWhileABackupRunsStayUntilItHasThem() throws Exception {
+    stop();
+    node = EmbeddedNode.start(dir.resolve("second"), "extent.rows=100", "expiry.graceMillis=5000");
+    db = node.connect(0);
+    create("");
+    insert("t", 1, 1);
+    Meddling expiry =
+        new Meddling(
+            "backup_counts",
+            () -> {
+              execute(db, "ALTER TABLE t CLOSE day BEFORE 2");
+              expire("t");
+              Pause.millis(10_000);
+            });
+    try (BackupCrew crew = crew(expiry)) {
+      new Backup(crew, backup, new Progress(NOWHERE), NOWHERE).run();
+    }
+    assertThat(run("restore", backup, "--check")).contains(": 100 winners");
+    awaitForgotten(100);
+  }
+
+  @Test
   void bothRestoresKeepRowsUntilANewFolderHasThem() throws Exception {
     create("WITH (expire_after_backup = on, close_column = day, retention = '1 day')");
     insert("t", 1, 1);

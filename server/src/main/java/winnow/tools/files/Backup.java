@@ -113,6 +113,12 @@ public final class Backup {
   /** Returns false if keys have gone meanwhile, so that it takes a later cut. */
   private boolean save(String name) throws SQLException, IOException {
     CountedCut counted = cut();
+    try (var _ = new HoldRenewal(crew.control(), counted.cut())) {
+      return save(counted, name);
+    }
+  }
+
+  private boolean save(CountedCut counted, String name) throws SQLException, IOException {
     BackupCut cut = counted.cut();
     BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
     BackupManifest earlier = runs.begin(cut);

@@ -36,6 +36,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
+import winnow.cluster.ledger.RowHold;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.UnsavedKeys;
@@ -86,6 +87,7 @@ public final class Procedures {
       case "backup_begin/0" -> bytes(() -> CountedCut.FORMAT.seal(cut(_ -> true)));
       // For a look at the catalog or the history, which need not wait for any load.
       case "backup_begin/1" -> bytes(() -> CountedCut.FORMAT.seal(cut(_ -> false)));
+      case "backup_hold/1" -> row(Type.INT8, () -> hold(number(0)));
       case "export_begin/1" -> row(Type.INT8, () -> exportWatermark(text(0)));
       case "backup_counts/5" ->
           rows(
@@ -137,6 +139,13 @@ public final class Procedures {
     Restoration.requireNone(session.transaction().catchUp().catalog());
     tick();
     return reads.cut(wholeTables);
+  }
+
+  private Batch hold(long watermark) {
+    session.transaction().catchUp();
+    session.require(Right.ADMIN, "keep expired rows");
+    RowHold.renew(node.ledger(), watermark);
+    return Batch.of(LongColumn.of(watermark));
   }
 
   private Batch exportWatermark(String query) {
