@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
 import winnow.query.sql.rel.Leakproof;
@@ -25,6 +26,7 @@ final class BindingContext {
   private final IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents =
       new IdentityHashMap<>();
   private final IdentityHashMap<Term, Names.Range> qualified = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, List<List<String>>> implied = new IdentityHashMap<>();
   private final boolean forOutsider;
   private final Set<Long> outgrownViews = new HashSet<>();
   private boolean expandsViews = true;
@@ -114,6 +116,18 @@ final class BindingContext {
   /** The table of each column or star that was written with one. */
   IdentityHashMap<Term, Names.Range> qualified() {
     return qualified;
+  }
+
+  /** The columns are worked out only for a text that is being learnt about. */
+  void noteImplied(Object syntax, Stream<List<String>> columns) {
+    if (!expandsViews) {
+      implied.put(syntax, columns.toList());
+    }
+  }
+
+  /** The columns that each star stands for, and that each natural join compares. */
+  IdentityHashMap<Object, List<List<String>>> impliedColumns() {
+    return implied;
   }
 
   void noteRelation(String name, boolean insideView) {

@@ -4,6 +4,7 @@ import static winnow.query.sql.rel.Exprs.call;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;
@@ -25,11 +26,16 @@ record CountedRows(TermBinder terms) {
 
   /** Each winner has its own, and a row that an outer join pads has none. */
   private Expr sequenceNumber(Term.Star star) {
-    return terms.columnsOf(star, star.table()).stream()
-        .filter(column -> column.hidden() && column.name().equals(PlanText.SEQ))
-        .map(Names.Column::value)
-        .findFirst()
-        .orElseThrow(() -> Tokens.unsupported("counting whole rows of anything but a table"));
+    Names.Column seq =
+        terms.columnsOf(star, star.table()).stream()
+            .filter(column -> column.hidden() && column.name().equals(PlanText.SEQ))
+            .findFirst()
+            .orElseThrow(() -> Tokens.unsupported("counting whole rows of anything but a table"));
+    terms
+        .block()
+        .statement()
+        .noteImplied(star, Stream.of(terms.scope().table(star.table()).path(seq)));
+    return seq.value();
   }
 
   private static Expr spelled(List<Expr> fields) {

@@ -120,6 +120,7 @@ final class FromBinder {
           new TermBinder(block, outer.inner(names), "JOIN conditions").condition(join.on()));
     } else {
       List<String> common = join.natural() ? commonNames(left, right) : join.using();
+      statement.noteImplied(join, common.stream().map(List::of));
       names = new Names(names.tables(), merge(kind, common, left, right, conditions));
     }
     Expr condition = Expr.and(conditions);

@@ -33,7 +33,11 @@ record Names(List<Names.Range> tables, List<Names.Column> columns) {
   }
 
   /** Only a table or view that has no alias has a schema. */
-  record Range(@Nullable String schema, String name, List<Column> columns) {}
+  record Range(@Nullable String schema, String name, List<Column> columns) {
+    List<String> path(Column column) {
+      return schema == null ? List.of(name, column.name()) : List.of(schema, name, column.name());
+    }
+  }
 
   static Names of(Bound query) {
     List<Column> columns = new ArrayList<>();
@@ -114,13 +118,20 @@ record Names(List<Names.Range> tables, List<Names.Column> columns) {
     for (Range range : tables) {
       for (Column column : range.columns()) {
         if (column.value().equals(variable)) {
-          return range.schema() == null
-              ? List.of(range.name(), column.name())
-              : List.of(range.schema(), range.name(), column.name());
+          return range.path(column);
         }
       }
     }
     return List.of("?column?");
+  }
+
+  /** The same for one of the columns. One that a join has merged has no table. */
+  List<String> path(Column column) {
+    return tables.stream()
+        .filter(range -> range.columns().contains(column))
+        .findFirst()
+        .map(range -> range.path(column))
+        .orElse(List.of(column.name()));
   }
 
   /** The variables behind all these names. */

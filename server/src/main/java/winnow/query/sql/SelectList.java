@@ -49,7 +49,19 @@ record SelectList(List<String> names, List<Expr> values) {
     }
     List<Names.Column> columns =
         table.isEmpty() ? scope.names().columns() : terms.columnsOf(star, table);
-    return columns.stream().filter(column -> !column.hidden()).toList();
+    List<Names.Column> shown = columns.stream().filter(column -> !column.hidden()).toList();
+    terms
+        .block()
+        .statement()
+        .noteImplied(
+            star,
+            shown.stream()
+                .map(
+                    column ->
+                        table.isEmpty()
+                            ? scope.names().path(column)
+                            : scope.table(table).path(column)));
+    return shown;
   }
 
   private static String label(QuerySyntax.Item item, Block block) {

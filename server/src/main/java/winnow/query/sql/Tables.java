@@ -202,6 +202,20 @@ final class Tables {
         "Name its columns, with CREATE OR REPLACE VIEW.");
   }
 
+  /** The columns that follow a table's own. They are hidden where the mode drops losers. */
+  static List<Integer> systemColumns(Table table, Mode mode, PastNames past) {
+    boolean showsReplaced =
+        table.isVersioned()
+            && past.columns(table).stream()
+                .noneMatch(own -> own.name().equals(PlanText.REPLACED_VERSION));
+    return switch (mode) {
+      case WINNERS -> showsReplaced ? List.of(Scan.SEQ, Scan.REPLACED_VERSION) : List.of(Scan.SEQ);
+      case LATEST, UNCANCELLED -> List.of(Scan.SEQ);
+      case RAW, KEYS -> List.of(Scan.SEQ, Scan.EXCLUDED);
+      case EXCLUDED -> List.of(Scan.SEQ, Scan.WINNER_SEQ, Scan.DIFFERS);
+    };
+  }
+
   private Rows scan(Table table, Mode mode, PastNames past) {
     if (mode == Mode.LATEST && !table.isVersioned()) {
       throw new WinnowException(
@@ -212,20 +226,10 @@ final class Tables {
     if (mode == Mode.LATEST) {
       UnsavedKeys.requireAmendments(statement.schemas().catalog(), table);
     }
-    boolean showsReplaced =
-        table.isVersioned()
-            && past.columns(table).stream()
-                .noneMatch(own -> own.name().equals(PlanText.REPLACED_VERSION));
-    List<Integer> added =
-        switch (mode) {
-          case WINNERS ->
-              showsReplaced ? List.of(Scan.SEQ, Scan.REPLACED_VERSION) : List.of(Scan.SEQ);
-          case LATEST, UNCANCELLED -> List.of(Scan.SEQ);
-          case RAW, KEYS -> List.of(Scan.SEQ, Scan.EXCLUDED);
-          case EXCLUDED -> List.of(Scan.SEQ, Scan.WINNER_SEQ, Scan.DIFFERS);
-        };
     List<Integer> columns =
-        Rel.concat(IntStream.range(0, table.fields().size()).boxed().toList(), added);
+        Rel.concat(
+            IntStream.range(0, table.fields().size()).boxed().toList(),
+            systemColumns(table, mode, past));
     List<Ref> variables =
         statement.variables().fresh(columns.stream().map(at -> Scan.typeOf(table, at)).toList());
     List<Names.Column> names = new ArrayList<>();

@@ -42,6 +42,7 @@ final class ViewEdits {
    *
    * @param ends those of all its tokens
    * @param addsColumns whether the edits may name columns that the text does not
+   * @param spellsOut whether stars and natural joins have to name their columns
    * @param aliases by schema and name, what the tables that have changed are now called
    */
   static List<Edit> of(
@@ -49,9 +50,10 @@ final class ViewEdits {
       View view,
       NavigableSet<Integer> ends,
       boolean addsColumns,
+      boolean spellsOut,
       Map<List<String>, String> aliases) {
     try {
-      return find(schemas, view, ends, addsColumns, aliases);
+      return find(schemas, view, ends, addsColumns, spellsOut, aliases);
     } catch (WinnowException failure) {
       if (!FAULTS_OF_TEXT.contains(failure.state().code().substring(0, 2))) {
         throw failure;
@@ -65,6 +67,7 @@ final class ViewEdits {
       View view,
       NavigableSet<Integer> ends,
       boolean addsColumns,
+      boolean spellsOut,
       Map<List<String>, String> aliases) {
     List<Token> tokens = new ArrayList<>();
     QueryParser parser = new QueryParser(new Tokens(view.sql(), tokens::add));
@@ -77,6 +80,25 @@ final class ViewEdits {
       if (view.zone() != null && times.contains(token.text()) && dependsOnZone(token.text())) {
         edits.add(withOffsets(token, ZoneId.of(view.zone())));
       }
+    }
+    if (spellsOut) {
+      // Of two edits in one place, the first counts.
+      statement
+          .impliedColumns()
+          .forEach(
+              (syntax, columns) -> {
+                Sql written = parser.placeOf(syntax);
+                if (written != null) {
+                  edits.addAll(
+                      spelledOut(
+                          syntax,
+                          written,
+                          columns.stream()
+                              .map(column -> item(column, aliases))
+                              .collect(joining(", ")),
+                          ends));
+                }
+              });
     }
     statement
         .qualified()
@@ -103,9 +125,21 @@ final class ViewEdits {
                   new Edit(
                       end,
                       end,
-                      columns.stream().map(column -> item(column, aliases)).collect(joining())));
+                      columns.stream()
+                          .map(column -> ", " + item(column, aliases))
+                          .collect(joining())));
             });
     return edits;
+  }
+
+  private static List<Edit> spelledOut(
+      Object syntax, Sql written, String columns, NavigableSet<Integer> ends) {
+    int end = Objects.requireNonNull(ends.floor(written.to()));
+    return syntax instanceof QuerySyntax.Join
+        ? List.of(
+            new Edit(written.from(), Objects.requireNonNull(ends.higher(written.from())), ""),
+            new Edit(end, end, columns.isEmpty() ? " ON true" : " USING (" + columns + ")"))
+        : List.of(new Edit(written.from(), end, " " + columns + " "));
   }
 
   private static boolean isNamed(Sql qualifier, String alias) {
@@ -138,8 +172,11 @@ final class ViewEdits {
   }
 
   private static String item(List<String> column, Map<List<String>, String> aliases) {
-    List<String> table = column.subList(0, Math.max(1, column.size() - 1));
-    return ", %s.%s"
+    if (column.size() == 1) {
+      return Identifiers.quote(column.getFirst());
+    }
+    List<String> table = column.subList(0, column.size() - 1);
+    return "%s.%s"
         .formatted(
             aliases.getOrDefault(table, Identifiers.quote(table.getLast())),
             Identifiers.quote(column.getLast()));

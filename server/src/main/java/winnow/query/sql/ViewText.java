@@ -15,10 +15,13 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
+import winnow.base.row.Table;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.PastNames;
+import winnow.query.plan.Plan.Mode;
 import winnow.query.sql.ViewEdits.Edit;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QueryParser.Mention;
@@ -34,8 +37,6 @@ import winnow.query.sql.syntax.Tokens;
  */
 public final class ViewText {
   private static final String PUBLIC = "public";
-  private static final Set<String> SCHEMAS = Set.of(PUBLIC, "raw", "keys", "excluded", "latest");
-  private static final String HIDDEN_COLUMN = "_seq";
 
   private final Catalog catalog;
   private final Schemas whole;
@@ -49,6 +50,9 @@ public final class ViewText {
 
   /** Whether the text may use columns without naming them. */
   private boolean starred;
+
+  /** Whether a table has become a subquery with hidden columns, which are not hidden there. */
+  private boolean unhides;
 
   /** Where each token ends, other than a semicolon. */
   private final NavigableSet<Integer> ends = new TreeSet<>();
@@ -85,8 +89,16 @@ public final class ViewText {
     boolean seesSources =
         view.sources().stream().allMatch(id -> Relations.name(catalog, id) != null);
     Map<List<String>, String> aliases = new HashMap<>();
+    // Only PostgreSQL counts a subquery's whole rows. Where it cannot run the text, _seq does.
+    if (starred
+        && words.contains("count")
+        && (words.contains(PlanText.REPLACED_VERSION)
+            || parser.mentions().stream()
+                .anyMatch(mention -> Tables.MODES.get(schemaOf(mention)) == Mode.LATEST))) {
+      words.add(PlanText.SEQ);
+    }
     List<Edit> edits = tableEdits(parser.mentions(), aliases);
-    edits.addAll(ViewEdits.of(whole, view, ends, seesSources, aliases));
+    edits.addAll(ViewEdits.of(whole, view, ends, seesSources, unhides, aliases));
     edits.sort(Comparator.comparingInt(Edit::from));
     byte[] written = Sql.of(view.sql()).bytes();
     StringBuilder text = new StringBuilder();
@@ -136,12 +148,14 @@ public final class ViewText {
   private @Nullable String inPlaceOf(Mention mention, String alias) {
     String schema = schemaOf(mention);
     View.Source source = view.reads().get(mention.name());
-    if (source == null || !SCHEMAS.contains(schema)) {
+    Mode mode = Tables.MODES.get(schema);
+    if (source == null || mode == null) {
       return null;
     }
     // With its schema, the new name cannot be taken for that of a WITH entry.
     String rows = schema + "." + quote(source.name(whole.catalog()));
-    String columns = schema.equals(PUBLIC) ? formerColumns(source) : null;
+    String columns =
+        formerColumns(source, mode, mention.form() == Mention.Form.TABLE ? Set.of() : words);
     if (columns != null) {
       rows = "(SELECT " + columns + " FROM " + rows + ")";
     } else if (source.name(whole.catalog()).equals(mention.name())) {
@@ -159,7 +173,7 @@ public final class ViewText {
    * A select list of the columns that the view knows. Null if no change can matter to it, or if the
    * source is hidden from the role that looks.
    */
-  private @Nullable String formerColumns(View.Source source) {
+  private @Nullable String formerColumns(View.Source source, Mode mode, Set<String> named) {
     List<Field> fields = Relations.fields(catalog, source.name(whole.catalog()));
     if (fields == null) {
       return null;
@@ -168,16 +182,30 @@ public final class ViewText {
     List<String> now = names(fields);
     List<String> changed = new ArrayList<>(now.subList(former.size(), now.size()));
     List<String> items = new ArrayList<>();
+    Table table = catalog.table(source.id());
     for (int i = 0; i < former.size(); i++) {
+      if (mode == Mode.KEYS && table != null && !table.key().contains(i)) {
+        continue;
+      }
       boolean renamed = !former.get(i).equals(now.get(i));
       items.add(quote(now.get(i)) + (renamed ? " AS " + quote(former.get(i)) : ""));
       changed.addAll(renamed ? List.of(former.get(i), now.get(i)) : List.of());
     }
-    if (words.contains(HIDDEN_COLUMN) && catalog.table(source.id()) != null) {
-      items.add(HIDDEN_COLUMN);
+    if (starred ? changed.isEmpty() : Collections.disjoint(words, changed)) {
+      return null;
     }
-    boolean matters = starred ? !changed.isEmpty() : !Collections.disjoint(words, changed);
-    return matters ? String.join(", ", items) : null;
+    List<String> system = table == null ? List.of() : systemColumns(table, mode, named);
+    unhides |= mode.dropsLosers() && !system.isEmpty();
+    items.addAll(system);
+    return String.join(", ", items);
+  }
+
+  /** Of those that are hidden, only the named ones. */
+  private List<String> systemColumns(Table table, Mode mode, Set<String> named) {
+    return Tables.systemColumns(table, mode, new PastNames(catalog, PastNames.Moment.NOW)).stream()
+        .map(column -> PlanText.columnName(table, column))
+        .filter(name -> !mode.dropsLosers() || named.contains(name))
+        .toList();
   }
 
   /** CREATE VIEW may have given the columns other names than the query does. */

@@ -20,6 +20,7 @@ public final class QueryParser {
   private final TermParser terms;
   private final List<Mention> mentions = new ArrayList<>();
   private final IdentityHashMap<QuerySyntax.Select, Integer> groupingEnds = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Sql> places = new IdentityHashMap<>();
   private final IdentityHashMap<Term, Sql> qualifiers = new IdentityHashMap<>();
 
   /** The bytes {@code [from, to)} of the text, which name a table or view. */
@@ -65,7 +66,19 @@ public final class QueryParser {
   Term qualified(Term column, Token first, Token lastDot) {
     Sql start = first.written();
     qualifiers.put(column, new Sql(start.bytes(), start.from(), lastDot.written().from()));
-    return column;
+    return column instanceof Term.Star ? placed(column, first) : column;
+  }
+
+  /** The text of a star, or of a natural join from that word on, up to the next token. */
+  public @Nullable Sql placeOf(Object syntax) {
+    return places.get(syntax);
+  }
+
+  private <T> T placed(T syntax, Token first) {
+    places.put(
+        syntax,
+        new Sql(first.written().bytes(), first.written().from(), in.peek().written().from()));
+    return syntax;
   }
 
   boolean seesQuery() {
@@ -282,8 +295,8 @@ public final class QueryParser {
   }
 
   private Item item() {
-    if (in.accept("*")) {
-      return new Item(new Term.Star(List.of()), null);
+    if (in.sees("*")) {
+      return new Item(placed(new Term.Star(List.of()), in.take()), null);
     }
     Term term = terms.term();
     Token next = in.peek();
@@ -303,6 +316,7 @@ public final class QueryParser {
   private From joins(From first) {
     From left = first;
     while (true) {
+      Token start = in.peek();
       boolean cross = in.accept("cross");
       boolean natural = !cross && in.accept("natural");
       String kind = cross ? "inner" : joinKind();
@@ -324,6 +338,7 @@ public final class QueryParser {
         }
       }
       left = new QuerySyntax.Join(kind == null ? "inner" : kind, left, right, on, using, natural);
+      left = natural ? placed(left, start) : left;
     }
   }
 
