@@ -56,6 +56,11 @@ final class Floats {
         shown = exact.round(new MathContext(++digits, RoundingMode.HALF_EVEN));
       }
     }
+    if (size < (single ? Float.MIN_NORMAL : Double.MIN_NORMAL)) {
+      // Java gives at least two digits, and here the second may be more than is needed.
+      BigDecimal digit = new BigDecimal(size).round(new MathContext(1, RoundingMode.HALF_EVEN));
+      shown = (single ? digit.floatValue() : digit.doubleValue()) == size ? digit : shown;
+    }
     return shown.stripTrailingZeros();
   }
 }

@@ -72,7 +72,7 @@ final class Job implements AutoCloseable {
       List<Stage> stages, Function<Plan.Scan, ReadPlan> scans, int firstBucket, long ledgerIndex) {
     for (Stage stage : stages) {
       lastStage = stageRows.size();
-      Fragment own = new Fragment(stage.plan(), fragment.bindings(), fragment.inputs());
+      Fragment own = fragment.part(stage.plan());
       Map<Integer, Step.Work> shares = new TreeMap<>();
       if (stage.scan() == null) {
         shares.putAll(divide(stage, stages, stage.spread() == null ? firstBucket : 0));

@@ -16,14 +16,22 @@ final class EitherIndex implements JoinIndex {
   private final List<JoinTable> tables = new ArrayList<>();
   private final List<UnaryOperator<Batch>> leftKeys = new ArrayList<>();
 
-  EitherIndex(List<List<Plan.JoinKey>> arms, Batch right, Compiler compiler) {
+  /** One thread's view of what {@link #build} made. */
+  EitherIndex(List<List<Plan.JoinKey>> arms, List<JoinTable> built, Compiler compiler) {
+    built.forEach(table -> tables.add(new JoinTable(table)));
     for (List<Plan.JoinKey> keys : arms) {
-      tables.add(
-          new JoinTable(
-              compiler.projection(keys.stream().map(Plan.JoinKey::right).toList()).apply(right),
-              keys));
       leftKeys.add(compiler.projection(keys.stream().map(Plan.JoinKey::left).toList()));
     }
+  }
+
+  static List<JoinTable> build(List<List<Plan.JoinKey>> arms, Batch right, Compiler compiler) {
+    List<JoinTable> built = new ArrayList<>();
+    for (List<Plan.JoinKey> keys : arms) {
+      Batch values =
+          compiler.projection(keys.stream().map(Plan.JoinKey::right).toList()).apply(right);
+      built.add(new JoinTable(values, keys));
+    }
+    return built;
   }
 
   /** The keys of each arm of an OR that has an equality in all of them, or else no arms. */

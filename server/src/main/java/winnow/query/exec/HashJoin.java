@@ -70,9 +70,12 @@ final class HashJoin {
   }
 
   Batches run(Batches left, Batches right) {
+    // A pass takes one batch more than it has room for, and a small side comes as a single one.
+    Batches pieces =
+        JoinIndexer.isReservedWithTable(plan) ? Streams.flatMap(right, Streams::of) : right;
     return join(
         Stride.map(left, leftColumns, compiler.projection(leftColumns)),
-        Stride.map(right, rightColumns, withBlanks(compiler.projection(rightColumns))),
+        Stride.map(pieces, rightColumns, withBlanks(compiler.projection(rightColumns))),
         0);
   }
 
@@ -171,17 +174,19 @@ final class HashJoin {
    */
   private @Nullable JoinTable buildForGood(HeldVectors held, Batches right) {
     Reservation lasting = tables.scratch().reserve();
+
     for (Batch batch; (batch = right.next()) != null; ) {
       held.add(batch);
       long copied =
           held.rows() == batch.rows()
-              ? Vectors.rowBytes(Vectors.columns(batch, 0, plan.keys().size())) * batch.rows()
+              ? Vectors.plainBytes(Vectors.columns(batch, 0, plan.keys().size()))
               : held.sizeBytes();
-      if (!lasting.tryHold(tableBytes(copied, held.rows()))) {
+      if (!lasting.tryHold(tableBytes(copied, held.rows()) + indexBytes(held))) {
         lasting.close();
         return null;
       }
     }
+
     return build(held, newKeys());
   }
 
@@ -189,11 +194,17 @@ final class HashJoin {
     return copiedBytes * 3 / 2 + (long) TABLE_BYTES_PER_ROW * rows;
   }
 
+  private long indexBytes(HeldVectors held) {
+    return JoinIndexer.isReservedWithTable(plan)
+        ? JoinIndexer.bytesFor(plan, compiler, held.rows(), held.sizeBytes())
+        : 0;
+  }
+
   /** Reads right rows until they end, which gives true, or memory does. */
-  private static boolean fill(HeldVectors held, Batches right, Reservation memory) {
+  private boolean fill(HeldVectors held, Batches right, Reservation memory) {
     for (Batch batch; (batch = right.next()) != null; ) {
       held.add(batch);
-      if (!memory.tryResize(tableBytes(held.sizeBytes(), held.rows()))) {
+      if (!memory.tryResize(tableBytes(held.sizeBytes(), held.rows()) + indexBytes(held))) {
         return false;
       }
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Effort;
@@ -22,11 +23,13 @@ final class JoinIndexer implements AutoCloseable {
   /** Testing this many pairs costs about as much as indexing a right row, or as a search. */
   private static final int PAIRS_PER_ROW = 8;
 
-  /** A table's range index, which the first pass that wants it builds for all. */
+  /** A table's index, which the first pass that wants it builds for all. */
   static final class Shared {
     private final ReentrantLock building = new ReentrantLock();
     private final AtomicLong leftRows = new AtomicLong();
-    private @Nullable RangeIndex ranges;
+
+    /** Makes a view of it for a pass. */
+    private @Nullable Function<JoinIndexer, JoinIndex> views;
   }
 
   private final Plan.Join plan;
@@ -65,34 +68,51 @@ final class JoinIndexer implements AutoCloseable {
     }
   }
 
-  private @Nullable JoinIndex build() {
-    List<List<Plan.JoinKey>> arms = EitherIndex.arms(plan);
-    Batch right = table.rows();
-    long bytes = (long) JoinIndex.BYTES_PER_ROW * right.rows();
-    if (!arms.isEmpty()) {
-      memory = scratch.reserve();
-      return memory.tryResize(arms.size() * (bytes + right.sizeBytes()))
-          ? new EitherIndex(arms, right, compiler)
-          : null;
-    }
-    RangeBounds bounds = new RangeBounds(plan, compiler::projection);
-    RangeIndex ranges = bounds.isEmpty() ? null : ranges(bounds, bytes);
-    return ranges == null ? null : ranges.searcher(bounds);
+  /** Without keys, a table that left no room for its index would have all pairs tested. */
+  static boolean isReservedWithTable(Plan.Join plan) {
+    return plan.keys().isEmpty() && !plan.residual().equals(Expr.Literal.TRUE);
   }
 
-  private @Nullable RangeIndex ranges(RangeBounds bounds, long bytes) {
+  /** What the index of so many right rows takes; 0 if the join can have none. */
+  static long bytesFor(Plan.Join plan, Compiler compiler, int rows, long rowsBytes) {
+    long bytes = (long) JoinIndex.BYTES_PER_ROW * rows;
+    int arms = EitherIndex.arms(plan).size();
+    return arms > 0
+        ? arms * (bytes + rowsBytes)
+        : new RangeBounds(plan, compiler::projection).isEmpty() ? 0 : bytes;
+  }
+
+  private @Nullable JoinIndex build() {
     Shared shared = table.index();
     shared.building.lock();
     try {
-      if (shared.ranges == null) {
+      if (shared.views == null) {
         memory = scratch.reserve();
-        shared.ranges = memory.tryResize(bytes) ? RangeIndex.of(bounds, table) : null;
-        memory = kept && shared.ranges != null ? null : memory;
+        long bytes = bytesFor(plan, compiler, table.rows().rows(), table.rows().sizeBytes());
+        shared.views =
+            bytes > 0 && (isReservedWithTable(plan) || memory.tryHold(bytes))
+                ? buildShared()
+                : null;
+        memory = kept && shared.views != null ? null : memory;
       }
-      return shared.ranges;
+      return shared.views == null ? null : shared.views.apply(this);
     } finally {
       shared.building.unlock();
     }
+  }
+
+  private @Nullable Function<JoinIndexer, JoinIndex> buildShared() {
+    List<List<Plan.JoinKey>> arms = EitherIndex.arms(plan);
+    if (!arms.isEmpty()) {
+      List<JoinTable> built = EitherIndex.build(arms, table.rows(), compiler);
+      return pass -> new EitherIndex(arms, built, pass.compiler);
+    }
+    RangeIndex ranges = RangeIndex.of(bounds(), table);
+    return ranges == null ? null : pass -> ranges.searcher(pass.bounds());
+  }
+
+  private RangeBounds bounds() {
+    return new RangeBounds(plan, compiler::projection);
   }
 
   @Override

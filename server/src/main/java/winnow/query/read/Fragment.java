@@ -2,6 +2,7 @@ package winnow.query.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -38,6 +39,22 @@ public record Fragment(
 
   public Fragment with(Sketch added) {
     return new Fragment(plan, bindings, inputs, added);
+  }
+
+  /** A piece of its plan, with only the inputs that this reads. */
+  public Fragment part(Plan piece) {
+    return new Fragment(
+        piece,
+        bindings,
+        IntStream.range(0, inputs.size())
+            .mapToObj(id -> reads(piece, id) ? inputs.get(id) : List.<Batch>of())
+            .toList());
+  }
+
+  private static boolean reads(Plan node, int id) {
+    return node instanceof Plan.Input input
+        ? input.id() == id
+        : node.children().stream().anyMatch(child -> reads(child, id));
   }
 
   /** The same, over other rows of its table. */

@@ -252,8 +252,10 @@ record CallBinder(TermBinder terms) {
       return new WindowCall.Bound(edge.direction() == 0 ? Edge.CURRENT_ROW : unbounded, null);
     }
     Expr offset = within("window frames").bind(edge.offset());
-    if (!Exprs.reads(offset).isEmpty()) {
+    if (Exprs.readsAny(offset, terms.scope().names().variables())) {
       throw SqlErrors.badReference("argument of " + unit + " must not contain variables");
+    } else if (!Exprs.reads(offset).isEmpty()) {
+      throw Tokens.unsupported("a frame's offset from a subquery or an outer query");
     }
     Type type = unit == WindowCall.Unit.RANGE ? distanceType(order) : Type.INT8;
     if (unit == WindowCall.Unit.RANGE

@@ -14,8 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
+import winnow.base.row.DictColumn;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
+import winnow.query.exec.vector.HeldVectors;
 import winnow.query.exec.vector.RowOrder;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
@@ -23,6 +25,17 @@ import winnow.query.plan.SortKey;
 
 /** Batches are sized by the rows that are in them, whatever the others are like. */
 class UnevenRowsTest {
+  @Test
+  void aLongEntryOfADictionaryCountsOnlyForTheRowsThatHaveIt() {
+    int[] codes = new int[4000];
+    codes[9] = 1;
+    HeldVectors held = new HeldVectors(List.of(Type.TEXT));
+    held.add(
+        Batch.of(
+            new DictColumn(codes, BytesColumn.of("ok", "x".repeat(30_000)), null, codes.length)));
+    assertThat(held.sizeBytes()).isBetween(30_000L, 100_000L);
+  }
+
   @Test
   void aMergeGoesBackToFullBatchesAfterALongValue() {
     List<Batch> run = List.of(rows(0, 10, 1), rows(10, 11, 3_000_000), rows(11, 10_000, 1));

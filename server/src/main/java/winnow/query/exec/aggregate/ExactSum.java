@@ -6,10 +6,12 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
 import winnow.base.row.DecimalWords;
+import winnow.base.row.Effort;
 import winnow.base.row.LongColumn;
 import winnow.base.row.ObjectColumn;
 import winnow.base.row.Type;
 import winnow.query.exec.function.Arithmetic;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Decimals;
 import winnow.query.exec.vector.Vectors;
 
@@ -20,11 +22,14 @@ import winnow.query.exec.vector.Vectors;
 final class ExactSum implements Accumulator {
   private static final int BYTES_PER_EXCESS = 80;
 
+  /** Sums of up to this size take so little that the operator may count them after each batch. */
+  private static final int ORDINARY_BYTES = 256;
+
   private final int scale;
   private long[] sums = {};
   private boolean[] seen = {};
   private @Nullable BigDecimal[] excess = {};
-  private int excessGroups;
+  private long excessBytes;
 
   /** No sum is farther from 0 than this. */
   private double reach;
@@ -139,9 +144,19 @@ final class ExactSum implements Accumulator {
       excess = Arrays.copyOf(excess, sums.length);
     }
     BigDecimal before = excess[group];
-    excessGroups += before == null ? 1 : 0;
-    excess[group] = before == null ? value : before.add(value);
+    BigDecimal sum = before == null ? value : before.add(value);
+    int bytes = bytesOf(sum);
+    int moreBytes = bytes - bytesOf(before);
+    if (bytes > ORDINARY_BYTES && moreBytes > 0) {
+      QueryTask.footprint().add(moreBytes);
+    }
+    excess[group] = sum;
+    excessBytes += moreBytes;
     seen[group] = true;
+  }
+
+  private static int bytesOf(@Nullable BigDecimal sum) {
+    return sum == null ? 0 : BYTES_PER_EXCESS + sum.unscaledValue().bitLength() / Byte.SIZE;
   }
 
   private @Nullable BigDecimal excessOf(int group) {
@@ -162,14 +177,20 @@ final class ExactSum implements Accumulator {
 
   @Override
   public Column state(int from, int to) {
-    if (scale != Type.ANY && excessGroups == 0) {
+    if (scale != Type.ANY && excessBytes == 0) {
       return new LongColumn(
           Arrays.copyOfRange(sums, from, to), Accumulator.unseen(seen, from, to), to - from);
     }
     @Nullable Object[] values = new Object[to - from];
+    long copiedBytes = 0;
     for (int group = from; group < to; group++) {
       BigDecimal small = BigDecimal.valueOf(sums[group], Math.max(0, scale));
       BigDecimal more = excessOf(group);
+      int bytes = bytesOf(more);
+      if (bytes > ORDINARY_BYTES) {
+        copiedBytes += bytes;
+        Effort.allocating(copiedBytes);
+      }
       values[group - from] = !seen[group] ? null : more == null ? small : more.add(small);
     }
     return Decimals.narrow(new ObjectColumn(values, values.length), scale);
@@ -177,6 +198,6 @@ final class ExactSum implements Accumulator {
 
   @Override
   public long sizeBytes() {
-    return 9L * sums.length + 4L * excess.length + (long) BYTES_PER_EXCESS * excessGroups;
+    return 9L * sums.length + 4L * excess.length + excessBytes;
   }
 }

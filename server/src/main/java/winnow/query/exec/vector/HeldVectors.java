@@ -38,7 +38,7 @@ public final class HeldVectors {
       }
       bytes += columns.get(i).sizeBytes() + BATCH_OVERHEAD_BYTES;
     }
-    plainBytes += Vectors.rowBytes(batch) * batch.rows();
+    plainBytes += Vectors.plainBytes(batch);
     batches.add(new Batch(batch.rows(), columns));
     rows = Math.addExact(rows, batch.rows());
   }

@@ -274,6 +274,17 @@ public final class Vectors {
     return bytes;
   }
 
+  /** The bytes of a batch with its dictionary values written out. */
+  public static long plainBytes(Batch batch) {
+    long bytes = 0;
+    for (Column column : batch.columns()) {
+      bytes +=
+          column.sizeBytes()
+              + (column instanceof DictColumn coded ? Dictionaries.textBytes(coded) : 0);
+    }
+    return bytes;
+  }
+
   /** About how much heap a batch takes, with the part of its dictionaries that it may use. */
   public static long heapBytes(Batch batch) {
     long bytes = 0;

@@ -37,6 +37,9 @@ final class FramedAggregate implements Function<WindowLayout, Column> {
   private @Nullable StateTree tree;
   private int nextGroup;
 
+  /** The ends of the pages whose whole state is in the last group; empty if none is. */
+  private List<Integer> lastSummed = List.of();
+
   FramedAggregate(
       WindowCall window, List<Type> input, Frames frames, Compiler compiler, Scratch scratch) {
     this.frames = frames;
@@ -58,14 +61,33 @@ final class FramedAggregate implements Function<WindowLayout, Column> {
 
   @Override
   public Column apply(WindowLayout layout) {
+    return over(frames.of(layout), layout.pages);
+  }
+
+  /** Computes only the rows that are asked for. That does not suit a sum of floats. */
+  PageValues onDemand(WindowLayout layout) {
     List<Frames.Spans> pieces = frames.of(layout);
-    int[] frameOf = new int[layout.size()];
+    return new PageValues() {
+      @Override
+      public Column of(int from, int to) {
+        return over(pieces.stream().map(spans -> spans.slice(from, to)).toList(), layout.pages);
+      }
+
+      @Override
+      public int endOfSameWork(int row) {
+        return IntStream.range(row + 1, layout.size())
+            .filter(next -> pieces.stream().anyMatch(spans -> spans.changesAt(next)))
+            .findFirst()
+            .orElse(layout.size());
+      }
+    };
+  }
+
+  private Column over(List<Frames.Spans> pieces, Pages pages) {
+    int[] frameOf = new int[pieces.getFirst().from().length];
     for (Frames.Spans spans : pieces) {
       for (int row = 1; row < frameOf.length; row++) {
-        frameOf[row] |=
-            spans.from()[row] != spans.from()[row - 1] || spans.to()[row] != spans.to()[row - 1]
-                ? 1
-                : 0;
+        frameOf[row] |= spans.changesAt(row) ? 1 : 0;
       }
     }
     int[] firstRows = new int[frameOf.length];
@@ -82,9 +104,9 @@ final class FramedAggregate implements Function<WindowLayout, Column> {
         long[] from = LongColumn.of(spans.from()).gather(firstRows, count).values();
         long[] to = LongColumn.of(spans.to()).gather(firstRows, count).values();
         if (totals.rounds()) {
-          inOrder.add(layout.pages, from, to, spans == pieces.getFirst(), totals);
+          inOrder.add(pages, from, to, spans == pieces.getFirst(), totals);
         } else {
-          add(layout.pages, from, to, totals, memory);
+          add(pages, from, to, totals, memory);
         }
       }
       return Vectors.view(totals.results(0, count).getFirst(), frameOf, frameOf.length);
@@ -155,14 +177,18 @@ final class FramedAggregate implements Function<WindowLayout, Column> {
   /** The state of pages {@code [from, to)}, as one row. */
   private Batch stateOf(Pages pages, int from, int to) {
     if (tree == null || summed != pages) {
-      summed = pages;
       tree = sum(pages);
+      summed = pages;
       nextGroup = tree.leaf(pages.count());
+      lastSummed = List.of();
     }
-    int group = nextGroup++;
-    tree.calculator().ensure(nextGroup);
-    tree.addTo(group, from, to);
-    return new Batch(1, tree.calculator().states(group, nextGroup));
+    if (!lastSummed.equals(List.of(from, to))) {
+      lastSummed = List.of();
+      tree.calculator().ensure(++nextGroup);
+      tree.addTo(nextGroup - 1, from, to);
+      lastSummed = List.of(from, to);
+    }
+    return new Batch(1, tree.calculator().states(nextGroup - 1, nextGroup));
   }
 
   private StateTree sum(Pages pages) {

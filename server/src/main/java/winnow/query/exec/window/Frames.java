@@ -24,7 +24,15 @@ final class Frames {
   private static final long FAR = Long.MAX_VALUE / 4;
 
   /** Rows {@code [from[i], to[i])} for each row of a page. Neither end ever moves back. */
-  record Spans(long[] from, long[] to) {}
+  record Spans(long[] from, long[] to) {
+    boolean changesAt(int row) {
+      return from[row] != from[row - 1] || to[row] != to[row - 1];
+    }
+
+    Spans slice(int first, int end) {
+      return new Spans(Arrays.copyOfRange(from, first, end), Arrays.copyOfRange(to, first, end));
+    }
+  }
 
   private final WindowCall.Frame frame;
   private final Function<WindowLayout, long[]> start;

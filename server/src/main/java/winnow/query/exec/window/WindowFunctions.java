@@ -74,8 +74,26 @@ public final class WindowFunctions {
     return Coercions.toKind(value, Kind.INT4);
   }
 
+  /**
+   * Whether each of its values may be a copy of other rows' text, and so far wider than its row.
+   */
+  private static boolean mayBeWide(WindowCall call) {
+    return Aggregates.exists(call.function())
+        && call.type().form() == Type.Form.BYTES
+        && call.type().kind() != Kind.NUMERIC;
+  }
+
   /** The call's values for each page in turn. */
-  static Function<WindowLayout, Column> compile(
+  static Function<WindowLayout, PageValues> compile(
+      WindowCall call, Plan.Window window, Compiler compiler, Scratch scratch) {
+    if (mayBeWide(call)) {
+      Frames frames = new Frames(call.frame(), window.order(), compiler);
+      return new FramedAggregate(call, window.input().types(), frames, compiler, scratch)::onDemand;
+    }
+    return ofWholePages(call, window, compiler, scratch).andThen(PageValues::computed);
+  }
+
+  private static Function<WindowLayout, Column> ofWholePages(
       WindowCall call, Plan.Window window, Compiler compiler, Scratch scratch) {
     Supplier<Frames> frames = () -> new Frames(call.frame(), window.order(), compiler);
     Supplier<PickedValues> value = () -> PickedValues.of(call.arguments().getFirst(), compiler);

@@ -8,6 +8,8 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
 import winnow.base.row.Effort;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.query.exec.Streams;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.memory.Footprint;
@@ -19,11 +21,12 @@ import winnow.query.plan.Plan;
 
 /** Adds window functions to sorted rows: a few whole partitions at a time, or one of any size. */
 final class Windows implements Batches {
+
   private final Plan.Window plan;
   private final Batches input;
   private final Scratch scratch;
 
-  private final List<Function<WindowLayout, Column>> calls;
+  private final List<Function<WindowLayout, PageValues>> calls;
   private Pages filling;
   private Batches ready = Batches.of(List.of());
 
@@ -79,23 +82,68 @@ final class Windows implements Batches {
     ready =
         Streams.closing(
             Streams.concat(
-                whole.count(),
-                page -> Batches.of(List.of(compute(new WindowLayout(whole, whole.page(page)))))),
+                whole.count(), page -> compute(new WindowLayout(whole, whole.page(page)))),
             whole::close);
   }
 
-  private Batch compute(WindowLayout layout) {
-    List<Column> results = new ArrayList<>();
-    Footprint footprint = QueryTask.footprint();
-    footprint.hold(
-        () -> {
-          for (Function<WindowLayout, Column> call : calls) {
-            Effort.check();
-            results.add(call.apply(layout));
-            footprint.add(Vectors.heapBytes(results.getLast()));
+  private Batches compute(WindowLayout layout) {
+    List<PageValues> values = new ArrayList<>();
+    QueryTask.footprint()
+        .hold(
+            () -> {
+              for (Function<WindowLayout, PageValues> call : calls) {
+                Effort.check();
+                values.add(call.apply(layout));
+              }
+            });
+    return new Slices(layout.page.rows(), values);
+  }
+
+  /** A page's rows with their values, as many at a time as fit. */
+  private static final class Slices implements Batches {
+    /** Twice as many rows are tried after so many slices that fitted. */
+    private static final int SLICES_PER_GROWTH = 16;
+
+    private final Batch page;
+    private final List<PageValues> values;
+    private int from;
+    private int rows;
+    private int fitted;
+
+    Slices(Batch page, List<PageValues> values) {
+      this.page = page;
+      this.values = values;
+      this.rows = page.rows();
+    }
+
+    @Override
+    public @Nullable Batch next() {
+      Footprint footprint = QueryTask.footprint();
+      while (from < page.rows()) {
+        Effort.check();
+        try {
+          return footprint.holding(
+              () -> rows == 1 ? take() : footprint.attempt(Vectors.MAX_COLUMN_BYTES, this::take));
+        } catch (WinnowException failure) {
+          if (rows == 1 || !failure.state().equals(SqlState.LIMIT_EXCEEDED)) {
+            throw failure;
           }
-        });
-    return Vectors.beside(layout.page.rows(), new Batch(layout.size(), results));
+          rows /= 2;
+        }
+      }
+      return null;
+    }
+
+    private Batch take() {
+      int last = Math.min(page.rows(), from + rows) - 1;
+      int to =
+          values.stream().mapToInt(call -> call.endOfSameWork(last)).reduce(page.rows(), Math::min);
+      List<Column> columns = values.stream().map(call -> call.of(from, to)).toList();
+      Batch own = to - from == page.rows() ? page : page.slice(from, to);
+      from = to;
+      rows *= ++fitted % SLICES_PER_GROWTH == 0 ? 2 : 1;
+      return Vectors.beside(own, new Batch(own.rows(), columns));
+    }
   }
 
   @Override
