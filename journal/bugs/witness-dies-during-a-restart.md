@@ -12,6 +12,7 @@ That is one restored voter, which must lose nothing. 1 and 3 hold the same bytes
 |---|---|
 | Either voter may vouch | Two entries at one index, in that replay |
 | Put the other witness first | Moves the wait to the other death |
+| 3 takes the orderly end of its link to 2 for 2's death, before which it was told all | A proxy or firewall can end a link too. Not built. |
 | Compare the clocks of 1 and 3 across the stop | A hypervisor may advance a resumed clock, and time would decide safety. Not built. |
 
 **What was mended.** The note was renewed every 500 ms. So it named a dead voter for that long, and named nobody for that long after the voters grew to three, which is when the test strikes.

@@ -17,8 +17,11 @@ class LongRegexTest {
   void severalLazyGroupsSplitALineUpToItsLastCharacter(@TempDir Path folder) throws Exception {
     try (ProcessCluster node = ProcessCluster.start(folder, 1);
         Connection db = node.connect(0)) {
-      execute(db, "SET statement_timeout = '2s'");
       String first = "SELECT substring(repeat('word ', 10000) || ';', '^(.*?) (.*?) (.*);')";
+      String withoutLazyGroups = first.replace(".*?", "\\S*");
+      assertThat(rows(db, first.replace("10000", "10"))).containsExactly("word");
+      execute(db, "SET statement_timeout = '2s'");
+      assertThat(rows(db, withoutLazyGroups)).containsExactly("word");
 
       KnownBug.shows(
           "statement timeout", () -> assertThat(rows(db, first)).containsExactly("word"));

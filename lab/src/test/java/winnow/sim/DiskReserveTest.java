@@ -11,6 +11,7 @@ import winnow.base.host.DiskFile;
 /** The ledger needs what is left on a disk that takes no more rows. */
 class DiskReserveTest {
   private static final int KEYS = 100_000;
+  private static final long FREE_BYTES = 128 << 10;
 
   @Test
   void keysGoToTheNodesThatHaveRoom() {
@@ -18,7 +19,7 @@ class DiskReserveTest {
     t.write(0, KEYS, 1);
     t.world.runFor(60_000);
     SimNode low = t.world.member(t.state().keyMap().ranges().getFirst().copies().getLast());
-    low.disk().setFreeBytes(1 << 20);
+    low.disk().setFreeBytes(FREE_BYTES);
     t.world.runFor(120_000);
     assertThat(t.state().cluster().member(low.id()).writable()).isFalse();
     long before = indexBytes(low);
@@ -26,10 +27,9 @@ class DiskReserveTest {
     t.write(KEYS, 2 * KEYS, 1);
     t.world.runFor(60_000);
 
-    long after = indexBytes(low);
-    KnownBug.shows(
-        "the size of its key index",
-        () -> assertThat(after).as("the size of its key index").isLessThanOrEqualTo(before));
+    long added = indexBytes(low) - before;
+    String bug = "the keys added to a disk that had no room for them";
+    KnownBug.shows(bug, () -> assertThat(added).as(bug).isLessThan(FREE_BYTES));
   }
 
   private static long indexBytes(SimNode node) {

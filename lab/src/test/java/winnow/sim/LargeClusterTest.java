@@ -2,6 +2,7 @@ package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -96,6 +97,28 @@ class LargeClusterTest {
     noSeedStandsStill("the standstill on slow cores", LargeClusterTest::standstillOnSlowCores);
   }
 
+  @Test
+  void aLeaderOnAStillSlowerCoreLeavesRowsReadableInTime() {
+    String bug = "the wait under a slow leader";
+    KnownBug.shows(bug, () -> noSeedStandsStill(bug, LargeClusterTest::waitUnderASlowLeader));
+  }
+
+  private static long waitUnderASlowLeader(long seed) {
+    ScaleRun run = new ScaleRun(seed, 120, Map.of());
+    run.limitCores(25);
+    run.warmUp();
+    run.world.consensus().leader().setSlowness(150);
+    run.world.runFor(12_000);
+    awaitNumberedRows(run);
+    return run.toReadable.getMaxValue();
+  }
+
+  /** A wait that does not end would be another bug than a long one. */
+  private static void awaitNumberedRows(ScaleRun run) {
+    long numbered = run.state().order().numbered();
+    run.world.runUntil(() -> run.state().watermark() >= numbered, 60_000);
+  }
+
   /** Such faults show with only some seeds, so one that passes proves nothing. */
   private static void noSeedStandsStill(String what, LongUnaryOperator standstillMillis) {
     LongStream.rangeClosed(1, 8)
@@ -187,14 +210,18 @@ class LargeClusterTest {
     ScaleRun run = new ScaleRun(seed, 45, Map.of("sim.memoryBytes", String.valueOf(80 << 20)));
     run.limitCores(15);
     run.warmUp();
+    assertThat(run.state().watermark()).as("the watermark before the flood").isPositive();
+    List<CompletableFuture<Long>> flood = new ArrayList<>();
     for (int feed = 0; feed < 200; feed++) {
       long[] keys = new SplittableRandom(1_000 + feed).longs(16_000).toArray();
       Services writer = run.servicesOf(run.world.nodes().get(feed % 45));
-      var _ = writer.ingest().write(1_000 + feed, run.table(), Batch.of(LongColumn.of(keys)));
+      flood.add(writer.ingest().write(1_000 + feed, run.table(), Batch.of(LongColumn.of(keys))));
     }
     for (int second = 0; second < 20 && run.standstillMillis < 5_000; second++) {
       run.world.runFor(1_000);
     }
+    awaitNumberedRows(run);
+    assertThat(flood).as("refusals").noneMatch(CompletableFuture::isCompletedExceptionally);
     return Math.max(run.standstillMillis, run.toReadable.getMaxValue());
   }
 

@@ -63,6 +63,7 @@ class TransactionsTest {
     for (long asOf = first; asOf < first + 20; asOf++) {
       assertThat(at(asOf, balance)).isZero();
       assertThat(at(asOf + 20, balance)).isZero();
+      assertThat(at(asOf + 20, "SELECT watermark()")).isBetween(first + 20, asOf + 20);
       assertThat(at(asOf, "SELECT watermark()")).isEqualTo(asOf - (asOf - first) % 2);
     }
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -109,6 +110,21 @@ class WholeClusterTest {
 
   private static List<Path> segments(int node) {
     return Folders.files(cluster.folder(node).resolve("segments"));
+  }
+
+  private static List<Path> segments(int node, long table) {
+    return segments(node).stream()
+        .filter(file -> file.getFileName().toString().startsWith(table + "-"))
+        .toList();
+  }
+
+  /** The node may drop the damaged file at any moment. */
+  private static boolean isRepaired(Path segment, Path whole) throws IOException {
+    try {
+      return Files.mismatch(segment, whole) < 0;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /** Fills the open extent with other keys, and waits until no row so far is left in a log. */
@@ -321,12 +337,14 @@ class WholeClusterTest {
     String unsettled =
         "SELECT count(*) FROM sys.extents WHERE table_name = 't' AND raw_rows > 0"
             + " AND (state <> 'frozen' OR holders NOT LIKE '%,%,%')";
-    await("every segment on every node", () -> client.number(unsettled) == 0);
+    await("three holders of every segment", () -> client.number(unsettled) == 0);
     long table = client.number("SELECT min(table_id) FROM sys.columns WHERE table_name = 't'");
-    List<Path> ours =
-        segments(1).stream()
-            .filter(file -> file.getFileName().toString().startsWith(table + "-"))
-            .toList();
+    long frozen =
+        client.number("SELECT count(*) FROM sys.extents WHERE table_name = 't' AND raw_rows > 0");
+    await(
+        "the holders to have their files",
+        () -> IntStream.range(0, NODES).allMatch(node -> segments(node, table).size() == frozen));
+    List<Path> ours = segments(1, table);
     assertThat(ours).isNotEmpty();
 
     // A segment ends with its exclusion set and its footer.
@@ -340,7 +358,7 @@ class WholeClusterTest {
       assertThat(reader.rows("SELECT count(*), sum(amount) FROM t")).containsExactly(expected);
       for (Path segment : ours) {
         Path whole = cluster.folder(0).resolve(cluster.folder(1).relativize(segment));
-        await("the repair", () -> Files.exists(segment) && Files.mismatch(segment, whole) < 0);
+        await("the repair", () -> isRepaired(segment, whole));
       }
     }
 

@@ -38,8 +38,6 @@ class AllAmendedTest {
         execute(
             db,
             "INSERT INTO t SELECT g, %d FROM generate_series(1, %d) g".formatted(version, TRADES));
-        // Only the writer's own read waits until its rows are readable.
-        assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(TRADES * version);
         List<Future<Long>> answers = new ArrayList<>();
         answers.add(readers.submit(() -> ask(node, "SELECT sum(v) FROM sums")));
         for (int reader = 0; reader < READERS; reader++) {
@@ -70,25 +68,33 @@ class AllAmendedTest {
       KeptViews.await(db, 1);
       // A row that the view fails on holds it back as a flood does, but on a machine of any speed.
       execute(db, "INSERT INTO t VALUES (-1, 1, false, -1, 0)");
+      assertThat(timesAsLongAsItsQuery(db, 30_000)).as("held back by that row alone").isLessThan(5);
       execute(
           db,
           "INSERT INTO t SELECT id, 2, false, id % 100, 1"
               + " FROM (SELECT g::bigint * 104729 % 3000000 AS id FROM generate_series(1, 1500000) g) s");
 
-      long kept = leastNanosForAnAccount(db);
-      execute(db, "SET winnow.cache = off");
-      long computed = leastNanosForAnAccount(db);
+      double times = timesAsLongAsItsQuery(db, 45_000);
 
       KnownBug.shows(
-          "the view's time", () -> assertThat(kept).as("the view's time").isLessThan(2 * computed));
+          "behind the amendments",
+          () -> assertThat(times).as("behind the amendments").isLessThan(2));
     }
   }
 
-  private static long leastNanosForAnAccount(Connection db) throws SQLException {
+  private static double timesAsLongAsItsQuery(Connection db, long sum) throws SQLException {
+    long kept = leastNanosForAnAccount(db, sum);
+    execute(db, "SET winnow.cache = off");
+    long computed = leastNanosForAnAccount(db, sum);
+    execute(db, "RESET winnow.cache");
+    return (double) kept / computed;
+  }
+
+  private static long leastNanosForAnAccount(Connection db, long sum) throws SQLException {
     long least = Long.MAX_VALUE;
     for (int i = 0; i < 10; i++) {
       long start = System.nanoTime();
-      assertThat(number(db, "SELECT v FROM sums WHERE account = 17")).isEqualTo(45_000);
+      assertThat(number(db, "SELECT v FROM sums WHERE account = 17")).isEqualTo(sum);
       least = Math.min(least, System.nanoTime() - start);
     }
     return least;
@@ -101,6 +107,8 @@ class AllAmendedTest {
 
   private static long ask(ProcessCluster node, String sql) throws SQLException {
     try (Connection db = node.connect(0)) {
+      // The read waits while the acknowledged amendments are being judged.
+      execute(db, "SET winnow.fresh = on");
       return number(db, sql);
     }
   }

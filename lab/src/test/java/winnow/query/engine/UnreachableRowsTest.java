@@ -22,12 +22,13 @@ import winnow.lab.cluster.Sql;
 @Timeout(180)
 class UnreachableRowsTest {
   private static final String SHUFFLE = "SELECT count(*) FROM (SELECT v FROM t GROUP BY v) g";
+  private static final String NO_HOLDER = "that hold extent";
+  private static final String TIMEOUT = "statement timeout";
 
   @Test
   void shufflesOfRowsWhoseHoldersAreDownAreRefusedTogether(@TempDir Path folder) throws Exception {
     int port = ProcessCluster.freePort(5);
-    try (ProcessCluster cluster = new ProcessCluster(folder, 5, port, Map.of());
-        ExecutorService threads = Executors.newCachedThreadPool()) {
+    try (ProcessCluster cluster = new ProcessCluster(folder, 5, port, Map.of())) {
       cluster.winnow(
           "cluster",
           "up",
@@ -47,23 +48,34 @@ class UnreachableRowsTest {
         }
       }
       cluster.kill(1, 2, 3, 4);
-      Callable<String> refusal =
-          () -> {
-            try (Connection reader = cluster.connect(0)) {
-              Sql.execute(reader, "SET statement_timeout = '15s'");
-              return catchThrowable(() -> Sql.rows(reader, SHUFFLE)).getMessage();
-            }
-          };
+      assertThat(refusals(cluster, "SELECT sum(1 / g) FROM generate_series(0, 1) g"))
+          .as("errors that need no holder")
+          .allMatch(reason -> reason.contains("division by zero"));
 
-      List<String> reasons =
-          threads.invokeAll(Collections.nCopies(250, refusal)).stream()
-              .map(Futures::getUnchecked)
-              .toList();
-      assertThat(reasons).anyMatch(reason -> reason.contains("that hold extent"));
+      List<String> reasons = refusals(cluster, SHUFFLE);
+      assertThat(reasons)
+          .anyMatch(reason -> reason.contains(NO_HOLDER))
+          .allMatch(reason -> reason.contains(NO_HOLDER) || reason.contains(TIMEOUT));
 
       KnownBug.shows(
-          "statement timeout",
-          () -> assertThat(reasons).noneMatch(reason -> reason.contains("timeout")));
+          TIMEOUT, () -> assertThat(reasons).allMatch(reason -> reason.contains(NO_HOLDER)));
+    }
+  }
+
+  /** Of 250 readers at once. */
+  private static List<String> refusals(ProcessCluster cluster, String query)
+      throws InterruptedException {
+    Callable<String> refusal =
+        () -> {
+          try (Connection reader = cluster.connect(0)) {
+            Sql.execute(reader, "SET statement_timeout = '15s'");
+            return catchThrowable(() -> Sql.rows(reader, query)).getMessage();
+          }
+        };
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      return threads.invokeAll(Collections.nCopies(250, refusal)).stream()
+          .map(Futures::getUnchecked)
+          .toList();
     }
   }
 }

@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,6 +16,7 @@ import winnow.base.row.WinnowException;
 final class CutNetwork implements Network {
   private final Network real;
   private final TestCluster cluster;
+  private volatile Map<String, String> detours = Map.of();
   private volatile int self;
   private volatile boolean unplugged;
   private volatile boolean cutOff;
@@ -33,6 +35,11 @@ final class CutNetwork implements Network {
   /** Cuts off this one process, whichever member it is. */
   void setCutOff(boolean changed) {
     cutOff = changed;
+  }
+
+  /** Where its calls to members end, by the address that those give. */
+  void setDetours(Map<String, String> changed) {
+    detours = changed;
   }
 
   @Override
@@ -112,6 +119,9 @@ final class CutNetwork implements Network {
   @Override
   public void identify(long clusterId, int member, Directory directory) {
     self = member;
-    real.identify(clusterId, member, directory);
+    real.identify(
+        clusterId,
+        member,
+        id -> directory.addressOf(id).map(link -> detours.getOrDefault(link, link)));
   }
 }

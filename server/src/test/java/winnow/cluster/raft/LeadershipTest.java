@@ -24,28 +24,36 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a leader keeps its office and when it loses it, on real Ratis servers. */
 class LeadershipTest {
   @TempDir Path folder;
 
-  /** Ratis's own timers all end within 1 s, and a node that has lately been 1 s late waits 4.5. */
-  @Test
-  void aSilenceThatPatienceAllowsChangesNoTerm() throws Exception {
+  /**
+   * Ratis's own timers all end within 1 s. A node that is 1 s late waits 4.5, and one that has
+   * lately been so 2.5.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 2500", "false, 1200"})
+  void aSilenceThatPatienceAllowsChangesNoTerm(boolean stillLate, long silenceMillis)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       TestNode leader = cluster.leader();
       write(leader, 1);
       long term = leader.ledger().server().term();
       for (TestNode node : cluster.nodes) {
         Arrays.fill((long[]) field(node.patience(), "worstBySecond"), 1000);
-        // Lateness that has passed adds only 2 s, so it has to last through the silence.
-        Field lateAt = node.patience().getClass().getDeclaredField("lateAtAwakeMillis");
-        lateAt.setAccessible(true);
-        lateAt.setLong(node.patience(), node.patience().awakeMillis() + 2500);
+        if (stillLate) {
+          Field lateAt = node.patience().getClass().getDeclaredField("lateAtAwakeMillis");
+          lateAt.setAccessible(true);
+          lateAt.setLong(node.patience(), node.patience().awakeMillis() + silenceMillis);
+        }
         await("patience", () -> node.patience().latenessMillis() > 0);
       }
 
-      leader.stallLinks(cluster.others(leader).getFirst(), 2500);
+      leader.stallLinks(cluster.others(leader).getFirst(), silenceMillis);
       write(leader, 1);
 
       assertThat(cluster.nodes).allMatch(node -> node.ledger().server().term() == term);

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,16 @@ public final class TestNode {
 
   void setCutOff(boolean cutOff) {
     cuts.setCutOff(cutOff);
+  }
+
+  /** See {@link CutNetwork#setDetours}. */
+  void setDetours(Map<String, String> detours) {
+    cuts.setDetours(detours);
+  }
+
+  /** As it does once its survey has ended, though its log may still be behind. */
+  boolean runsRaft() {
+    return TestCluster.retry(() -> network.call(link, new Ballots.AskRun(), 5000)) != 0;
   }
 
   void move() {

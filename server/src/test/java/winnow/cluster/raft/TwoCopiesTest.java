@@ -90,7 +90,6 @@ class TwoCopiesTest {
       TestNode original = cluster.others(cluster.leader()).getFirst();
       cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
       if (silentAtFirst) {
-        // Not cut off yet: an entry that marks it down would leave the copy behind for good.
         cluster.silentAddresses.add(original.link());
       }
       TestNode copy = startCopy(cluster, original, original.link());
@@ -109,8 +108,9 @@ class TwoCopiesTest {
     }
   }
 
-  @Test
-  void twoProcessesThatGiveOneAddressDoNotBothLead() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void twoProcessesThatGiveOneAddressDoNotBothLead(int writesThatTheCopyLacks) {
     try (TestCluster cluster =
         new TestCluster(folder, 3, 1, Map.of("ledger.election_ms", "1500"))) {
       TestNode left = cluster.leader();
@@ -118,14 +118,16 @@ class TwoCopiesTest {
       TestNode right = cluster.others(left).getLast();
       write(original, 1);
       cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
-      // No leader reaches the copy, so it could not catch up.
-      LogEnd written = left.ledger().server().end();
-      await(
-          "the write", () -> original.ledger().server().syncedEnd().orElseThrow().reaches(written));
+      TestNode copy = copyOf(cluster, original, original.link());
+      write(original, writesThatTheCopyLacks);
       cluster.silentAddresses.add(original.link());
       muteLaterClaims(cluster, original.id());
-      TestNode copy = startCopy(cluster, original, original.link());
+      copy.start(List.of(left.link(), right.link()), null);
       awaitSurvey(copy);
+      right.setDetours(Map.of(original.link(), copy.link()));
+      // The copy votes for no log that is shorter than any that it has surveyed.
+      LogEnd surveyed = left.claim().status().end();
+      await("the last entry", () -> right.claim().status().end().reaches(surveyed));
       List.of(left, original).forEach(node -> node.setCutOff(true));
       long after = write(copy, 1);
 
@@ -137,6 +139,7 @@ class TwoCopiesTest {
         assertThatThrownBy(() -> outvoted.ledger().read().join()).hasMessageContaining("majority");
       }
       copy.stop();
+      right.setDetours(Map.of());
       right.setCutOff(false);
       assertThat(version(original)).isEqualTo(after);
     }
@@ -246,13 +249,19 @@ class TwoCopiesTest {
   }
 
   private static void awaitSurvey(TestNode copy) {
-    await("the copy's survey", () -> copy.giveUp().waitedMillis() < 0 && copy.isCurrent());
+    await("the copy's survey", copy::runsRaft);
   }
 
   private static TestNode startCopy(TestCluster cluster, TestNode original, String advertised) {
+    List<String> seeds = cluster.links();
+    TestNode copy = copyOf(cluster, original, advertised);
+    copy.start(seeds, null);
+    return copy;
+  }
+
+  private static TestNode copyOf(TestCluster cluster, TestNode original, String advertised) {
     TestNode copy = new TestNode(cluster, original.backUp(), "");
     copy.advertise(advertised);
-    copy.start(cluster.links(), null);
     cluster.nodes.add(copy);
     return copy;
   }
