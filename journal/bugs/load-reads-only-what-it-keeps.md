@@ -10,4 +10,4 @@
 
 **Tests.** `PartialLoadsTest`, which draws files in six formats under random maps, conditions and footers.
 
-**Cost.** A load that leaves anything out reads its files once more, on one thread.
+**Cost.** A load that leaves anything out reads its files once more, on one thread. Checking a million mapped rows on three cores took 3.7 s for 2.4 s as CSV, and 3.8 s for 2.7 s as JSON (one run each).

@@ -20,6 +20,8 @@ public final class Doubts {
   private static final Pattern LARGE_DOUBLE =
       Pattern.compile(
           "-?(?:\\d(?:\\.\\d{1,17})?[eE]\\+|\\d\\.\\d{1,17}[eE])(?:1[1-9]|[2-9]\\d)|-?\\d{16,40}\\.0");
+  private static final Pattern NAMED_OFFSET =
+      Pattern.compile("(?i)(?<![/a-z])(?:UTC?|GMT)[-+][0:]*+[1-9]");
   private static final int MAX_WORD_BYTES = 16;
   private static final char END_OF_DOS_FILE = 0x1a;
 
@@ -89,6 +91,20 @@ public final class Doubts {
     return value.length() > 3
         && ("+Ee".indexOf(value.charAt(value.length() - 3)) >= 0 || value.endsWith(".0"))
         && LARGE_DOUBLE.matcher(value).matches();
+  }
+
+  /** SQL reads UTC+2 as POSIX does, west of Greenwich, and most programs mean east. */
+  public static void requireClearOffset(byte[] time, int from, int to) {
+    boolean signAfterLetter = false;
+    for (int at = from + 1; at < to; at++) {
+      signAfterLetter |= (time[at] == '-' || time[at] == '+') && time[at - 1] >= 'A';
+    }
+    if (signAfterLetter && NAMED_OFFSET.matcher(new String(time, from, to - from, UTF_8)).find()) {
+      throw new WinnowException(
+          SqlState.BAD_FILE,
+          "the zone of " + Bytes.quoted(time, from, to) + " could lie east or west of Greenwich",
+          "Write the offset by itself, as in +02:00.");
+    }
   }
 
   public static boolean beginsWithByteOrderMark(byte[] bytes, int from, int to) {

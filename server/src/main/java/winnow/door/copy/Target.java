@@ -132,7 +132,7 @@ public final class Target {
         : new Target(verb, table, names(), saved, allowed, keys, closed);
   }
 
-  /** For rows whose keys must pass a {@link KeyCheck}. */
+  /** For text that is no SQL: keys must pass a {@link KeyCheck}, and zones have one reading. */
   public Target checkingKeys(boolean keysAreNumbers) {
     return new Target(
         verb,
@@ -180,6 +180,17 @@ public final class Target {
 
   /** Reads values for the column at this position in the table. */
   public ValueReader reader(int position, boolean binary, ZoneId zone) {
+    ValueReader reader = readerAsInSql(position, binary, zone);
+    if (keys == Keys.AS_IN_SQL || table.fields().get(position).type().kind() != Kind.TIMESTAMPTZ) {
+      return reader;
+    }
+    return (bytes, from, to, into) -> {
+      Doubts.requireClearOffset(bytes, from, to);
+      reader.read(bytes, from, to, into);
+    };
+  }
+
+  private ValueReader readerAsInSql(int position, boolean binary, ZoneId zone) {
     Type type = table.fields().get(position).type();
     if (saved) {
       return ValueReader.stored(type, binary);

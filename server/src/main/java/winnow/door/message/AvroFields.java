@@ -233,7 +233,10 @@ public final class AvroFields implements MessageDecoder {
         schema.getLogicalType() instanceof LogicalTypes.Decimal decimal ? decimal.getScale() : -1;
     return (in, into) -> {
       int length = fixed < 0 ? length(in) : fixed;
-      if (scale < 0) {
+      if (!field.takesValue() && length > shortValue.length) {
+        in.skipFixed(length);
+        into.end(field, held);
+      } else if (scale < 0) {
         into.put(field, take(in, length), 0, length, held);
       } else if (length == 0 && field.takesValue()) {
         throw misfit("the decimal " + field.path + " has no digits");

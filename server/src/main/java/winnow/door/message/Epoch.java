@@ -39,6 +39,9 @@ public enum Epoch {
   private static final LocalDate NEVER = LocalDate.of(9999, 12, 31);
   private static final int DIGITS_OF_SECONDS = 10;
 
+  /** As Debezium and spreadsheets count the days of this century. */
+  private static final Pattern MAYBE_DAYS = Pattern.compile("[1-7]\\d{4}(?:\\.\\d+)?");
+
   private int decimals() {
     return 3 * ordinal();
   }
@@ -104,7 +107,7 @@ public enum Epoch {
 
   private BigDecimal likelySeconds(String number) {
     BigDecimal seconds = new BigDecimal(number).movePointLeft(decimals());
-    if (!isLikely(seconds)) {
+    if (!isLikely(seconds) || MAYBE_DAYS.matcher(number).matches()) {
       throw new WinnowException(
           SqlState.BAD_FILE,
           "\"%s\" is no likely time in %s since 1970"

@@ -63,6 +63,9 @@ public final class FieldNode {
   private ToIntFunction<String> slotByName = _ -> -1;
   private Set<Integer> mappedSlots = Set.of();
 
+  /** Those of them that the map names only to say that rows may lack them, as in fee = fee?. */
+  private final Set<Integer> optionalSlots = new HashSet<>();
+
   /** Without a table, asking for a name makes a column of it. */
   private boolean hasTable;
 
@@ -116,6 +119,11 @@ public final class FieldNode {
               Mapping.require(mapped.add(slot), "the map names " + column + " twice");
               FieldNode node = root.add(field);
               node.slots = Ints.concat(node.slots, new int[] {slot});
+              if (node.depthInRest == 1
+                  && field.names().getLast().equals(column)
+                  && mapping.optional().contains(field)) {
+                rest.optionalSlots.add(slot);
+              }
             });
 
     int place = 0;
@@ -153,7 +161,9 @@ public final class FieldNode {
   private void matchByName(String name, FieldNode child) {
     int slot = slotByName.applyAsInt(name);
     child.namesColumn = slot >= 0;
-    if (slot >= 0 && !mappedSlots.contains(slot)) {
+    boolean byName =
+        !mappedSlots.contains(slot) || (optionalSlots.contains(slot) && !child.isWanted());
+    if (slot >= 0 && byName) {
       child.slots = Ints.concat(child.slots, new int[] {slot});
       child.unknown = false;
     }

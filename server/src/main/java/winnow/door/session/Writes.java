@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
@@ -86,10 +87,27 @@ final class Writes {
   Result copy(Statement.CopyIn copy) {
     session.requireFeed(copy.table());
     Target target = session.target("COPY", copy.table(), copy.columns());
+    if (copy.fromAdbc()) {
+      refuseDecimals(target);
+    }
     return new Result.CopyIn(
         copy.options().format() == CopyOptions.Format.BINARY,
         target.width(),
         source -> load(target.table(), reader(source, target, copy.options())));
+  }
+
+  /** ADBC's driver sends 1.25 as a well-formed 125, so no check of the values could tell. */
+  private static void refuseDecimals(Target target) {
+    for (int column = 0; column < target.width(); column++) {
+      if (target.field(column).type().kind() == Kind.NUMERIC) {
+        throw new WinnowException(
+            SqlState.NOT_SUPPORTED,
+            "adbc_ingest cannot fill the numeric column \""
+                + target.field(column).name()
+                + "\", since its driver changes decimals",
+            "Save the table with pyarrow.parquet.write_table, and use winnow load.");
+      }
+    }
   }
 
   private Batches reader(ByteSource source, Target target, CopyOptions options) {

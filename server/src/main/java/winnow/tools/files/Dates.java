@@ -14,6 +14,7 @@ import winnow.base.value.ByteSink;
 import winnow.base.value.Times;
 import winnow.base.value.ValueReader;
 import winnow.base.value.ValueWriter;
+import winnow.door.copy.Doubts;
 import winnow.door.message.Epoch;
 
 /**
@@ -79,6 +80,8 @@ final class Dates {
     for (Map.Entry<Pattern, String> form : RESTATED) {
       text = form.getKey().matcher(text).replaceFirst(form.getValue());
     }
+    byte[] bytes = text.getBytes(UTF_8);
+    Doubts.requireClearOffset(bytes, 0, bytes.length);
     return text;
   }
 

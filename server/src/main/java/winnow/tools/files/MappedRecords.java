@@ -3,6 +3,7 @@ package winnow.tools.files;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -40,6 +41,7 @@ final class MappedRecords extends ChangedRecords {
   private final Map<Integer, Kind> restated = new HashMap<>();
 
   private final List<Test> tests = new ArrayList<>();
+  private final List<List<String>> paths;
   private final Mapping mapping;
   private final FieldNode root;
   private final FieldValues values;
@@ -71,6 +73,10 @@ final class MappedRecords extends ChangedRecords {
         .map(List::getLast)
         .filter(name -> all || reading.key.contains(name))
         .forEach(names::add);
+    return ofText(names);
+  }
+
+  private static Table ofText(Collection<String> names) {
     return new Table(
         0, "", names.stream().map(name -> new Field(name, Type.TEXT, false)).toList(), List.of());
   }
@@ -102,8 +108,7 @@ final class MappedRecords extends ChangedRecords {
     this.mapping = mapping;
     root = FieldNode.root(mapping, table);
     values = new FieldValues(root);
-    List<List<String>> paths =
-        IntStream.range(0, source.names().size()).mapToObj(source::path).toList();
+    paths = paths(source, mapping);
     if (paths.isEmpty()) {
       throw Problems.of("--map and --where need a header that has their fields");
     }
@@ -115,7 +120,7 @@ final class MappedRecords extends ChangedRecords {
       throw Problems.of("no row has fields inside " + String.join(".", mapping.rest()));
     }
     for (FieldPath field : mapping.optional()) {
-      if (!paths.contains(field.names()) && paths.contains(List.of(field + "?"))) {
+      if (!source.names().contains(field.toString()) && source.names().contains(field + "?")) {
         throw Problems.of(
             "its field " + field + "? needs double quotes in --map and --where",
             "Without them, the question mark says that rows may lack a field " + field + ".");
@@ -151,6 +156,25 @@ final class MappedRecords extends ChangedRecords {
       }
     }
     onlyRenames = tests.isEmpty() && names.size() == paths.size();
+  }
+
+  /**
+   * Those of the source's cells. People type a header, so the mapping may spell its names
+   * otherwise.
+   */
+  private static List<List<String>> paths(Records source, Mapping mapping) {
+    List<List<String>> paths =
+        new ArrayList<>(IntStream.range(0, source.names().size()).mapToObj(source::path).toList());
+    Table header = ofText(source.names());
+    for (FieldPath field : mapping.fields()) {
+      int cell = field.names().size() == 1 ? Headers.column(header, field.toString()) : -1;
+      if (cell >= 0
+          && source.type(cell) == null
+          && !mapping.fields().contains(new FieldPath(paths.get(cell), false))) {
+        paths.set(cell, field.names());
+      }
+    }
+    return paths;
   }
 
   /** Whether untyped bytes have uses that could spell them differently, and so come as a bytea. */
@@ -248,7 +272,7 @@ final class MappedRecords extends ChangedRecords {
   private void requireFields() {
     headerChecked = true;
     for (int cell = 0; cell < source.names().size(); cell++) {
-      FieldNode field = root.at(source.path(cell));
+      FieldNode field = root.at(paths.get(cell));
       if (!field.isTested() && !source.names().get(cell).isBlank()) {
         values.enter(
             root.at(

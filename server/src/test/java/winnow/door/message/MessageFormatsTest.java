@@ -219,6 +219,10 @@ class MessageFormatsTest {
           keys_are_numbers:true | {"trade_id":"007"} | 7
           '' | {"trade_id":1.2345678901234568e+18} | error: floating-point
           '' | {"trade_id":"1234","lots":"1000","amount":"12.50"} | 1234,12.50,,,,,1000
+          map:amount = amount? | {"trade_id":1,"Amount":5} {"trade_id":2} | 1,5.00/2
+          epoch:millis | {"trade_id":1,"at":20454} | error: no likely time
+          '' | {"trade_id":1,"at":"2026-01-01 10:00:00 UTC+2"} | error: east or west
+          '' | {"trade_id":1,"at":"2026-01-01 10:00:00 UTC+0"} | 1,,2026-01-01 10:00:00+00
           map:id = trade_id | {} | error: column "id", which the table lacks
           map:trade_id | {} | error: map lists COLUMN = FIELD
           map:note = $topic | {} | error: $topic is none of

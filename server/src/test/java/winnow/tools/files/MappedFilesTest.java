@@ -313,4 +313,17 @@ class MappedFilesTest {
     assertThat(DryRuns.rows(TRADES, "", avro(time, legacy, "-62135769600000")).getFirst())
         .startsWith("0001-01-01 00:00:00Z|");
   }
+
+  @Test
+  void aHeaderMaySpellTheFieldsOfAMapOtherwise() throws Exception {
+    Path file = file("EXEC REF, Kind, Fee\nT1, D, 2.50\nT2, X, 1\n");
+    assertThat(DryRuns.rows(TRADES, "--map id=exec_ref,amount=fee? --where kind=D", file))
+        .containsExactly("T1|2.50");
+  }
+
+  @Test
+  void aZoneThatCouldLieEastOrWestIsRefused() throws Exception {
+    Path file = file("id,at\nT1,2026-01-01 10:00:00 GMT+02:00\n");
+    assertThatThrownBy(() -> DryRuns.rows(TRADES, "", file)).hasMessageContaining("east or west");
+  }
 }

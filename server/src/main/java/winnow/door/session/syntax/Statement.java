@@ -32,7 +32,8 @@ public sealed interface Statement {
       List<String> conflictTarget)
       implements Statement {}
 
-  record CopyIn(String table, List<String> columns, CopyOptions options) implements Statement {}
+  record CopyIn(String table, List<String> columns, CopyOptions options, boolean fromAdbc)
+      implements Statement {}
 
   record CopyOut(String sql, CopyOptions options) implements Statement {}
 

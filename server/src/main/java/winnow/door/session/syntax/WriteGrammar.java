@@ -96,7 +96,11 @@ final class WriteGrammar {
     Sql relation = in.lexer().since(start);
     List<String> columns = in.columns();
     if (in.accept("from")) {
-      return new Statement.CopyIn(new Tokens(relation).relation(), columns, options(in));
+      CopyOptions options = options(in);
+      // The driver gives no application name, but it alone puts spaces around the dot.
+      boolean fromAdbc =
+          options.format() == CopyOptions.Format.BINARY && relation.toString().contains("\" . \"");
+      return new Statement.CopyIn(new Tokens(relation).relation(), columns, options, fromAdbc);
     }
     in.expect("to");
     String list = columns.stream().map(Identifiers::quote).collect(Collectors.joining(", "));

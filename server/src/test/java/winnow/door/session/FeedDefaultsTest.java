@@ -1,0 +1,52 @@
+package winnow.door.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import winnow.door.message.Mapping;
+import winnow.door.session.definition.Subscription;
+
+/** Which senders are doubted without being asked. */
+class FeedDefaultsTest {
+  private static long copy(Connection db, String target, String row) throws Exception {
+    byte[] data = HexFormat.of().parseHex("5047434f50590aff0d0a000000000000000000" + row + "ffff");
+    return db.unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn(
+            "COPY " + target + " FROM STDIN WITH (FORMAT binary)", new ByteArrayInputStream(data));
+  }
+
+  @Test
+  void adbcMayIngestAnythingButDecimals(@TempDir Path folder) throws Exception {
+    String key = "0000000400000007";
+    // What version 0.11 sent for 1.25, and any other client sends for 125.
+    String withAmount = "0002" + key + "0000000a0001000000000002007d";
+    try (LoneNode node = new LoneNode(folder, Map.of(), null);
+        Connection db = node.connect("")) {
+      db.createStatement().execute("CREATE TABLE t (k int PRIMARY KEY, n numeric(18,2))");
+      assertThatThrownBy(() -> copy(db, "\"public\" . \"t\" (\"k\", \"n\")", withAmount))
+          .hasMessageContaining("adbc_ingest cannot fill");
+      assertThat(copy(db, "\"public\" . \"t\" (\"k\")", "0001" + key)).isOne();
+      assertThat(copy(db, "\"public\".\"t\" (\"k\", \"n\")", withAmount)).isOne();
+    }
+  }
+
+  @Test
+  void aSubscriptionAsTheLastReleaseStoredItKeepsSkippingFieldsAndTakingPaddedKeys() {
+    Map<String, String> stored = Map.of("map", "id = ref", "round", "false");
+    assertThat(
+            new Subscription(1, "s", "g", "b:1", "t", "t", List.of("id"), "UTC", stored).mapping())
+        .isEqualTo(
+            Mapping.of(
+                Map.of("map", "id = ref", "unknown_fields", "skip", "keys_are_numbers", "true")));
+  }
+}
