@@ -1,5 +1,6 @@
 package winnow.door.session.backup;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -137,16 +138,22 @@ public final class CatalogRefill {
     Map<String, String> restored = new TreeMap<>();
     properties.forEach(
         (name, value) -> {
-          Matcher ofTable = OF_TABLE.matcher(name);
-          if (ofTable.matches()) {
-            Table table = made.get(ofTable.group(1));
-            if (table != null) {
-              restored.put("table/" + table.id() + "/" + ofTable.group(2), value);
-            }
-          } else {
-            restored.put(name, value);
+          String renamed = withNewIds(name, made);
+          if (renamed != null) {
+            restored.put(renamed, value);
           }
         });
     return restored;
+  }
+
+  /** Null if it mentions a table that the backup lacks. */
+  private static @Nullable String withNewIds(String name, Map<String, Table> made) {
+    Matcher ofTable = OF_TABLE.matcher(name);
+    if (!ofTable.matches()) {
+      return name;
+    }
+    Table table = made.get(ofTable.group(1));
+    String rest = withNewIds(ofTable.group(2), made);
+    return table == null || rest == null ? null : "table/" + table.id() + "/" + rest;
   }
 }
