@@ -70,9 +70,12 @@ final class Upstream {
     path = List.of(self);
   }
 
+  /** Echoes of its own term count no more. It may have heard of a later one already. */
   void resign() {
     parent = Network.NOBODY;
-    pulse = new Pulse(pulse.term(), Network.NOBODY, Long.MAX_VALUE);
+    if (pulse.leader() == self) {
+      pulse = new Pulse(pulse.term(), Network.NOBODY, Long.MAX_VALUE);
+    }
   }
 
   /** Takes a pulse that came along a path, whose last node sent it. */

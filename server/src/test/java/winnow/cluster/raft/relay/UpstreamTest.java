@@ -53,6 +53,20 @@ class UpstreamTest {
   }
 
   @Test
+  void aDeposedLeaderThatBeatOnceMoreFollowsItsSuccessor() {
+    upstream.lead(0, 0);
+    hear(0, 1);
+    upstream.lead(0, 0);
+    hear(0, 1);
+    upstream.resign();
+
+    hear(1, 1);
+
+    assertThat(upstream.parent()).isEqualTo(1);
+    assertThat(upstream.leader(Pulse.BEAT_MILLIS)).isEqualTo(1);
+  }
+
+  @Test
   void noNodeOfSixHundredFeedsMuchMoreThanTheSquareRoot() {
     Cluster cluster = Clusters.inZones("a".repeat(600)).cluster();
     RelayTree tree = new RelayTree(cluster, Settings.DEFAULTS);
