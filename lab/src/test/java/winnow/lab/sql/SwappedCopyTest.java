@@ -273,7 +273,7 @@ class SwappedCopyTest {
           run(connection, "INSERT INTO t@ VALUES (" + id + ")");
           id = 0;
         } catch (SQLException overtaken) {
-          assertThat(overtaken.getSQLState()).isIn("40001", "40003", "42P01");
+          assertThat(overtaken.getSQLState()).isIn("40001", "40003");
         }
       }
     }

@@ -45,6 +45,11 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
         CONFLICT, "another connection changed the same table: " + what, "Try again.");
   }
 
+  /** For a write whose statement found its table. The name may stand for another by now. */
+  public static WinnowException droppedMeanwhile() {
+    return conflict("it has been dropped");
+  }
+
   /** Insists that rows which were made for a table still fit what has its name. */
   public static void requireUnchanged(Catalog catalog, Table expected) {
     Table found = catalog.tables().get(expected.name());

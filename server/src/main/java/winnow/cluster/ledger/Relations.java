@@ -197,7 +197,7 @@ public final class Relations {
   static String requireName(Catalog catalog, long id) {
     String name = name(catalog, id);
     if (name == null) {
-      throw CatalogCommit.conflict("it has been dropped");
+      throw CatalogCommit.droppedMeanwhile();
     }
     return name;
   }

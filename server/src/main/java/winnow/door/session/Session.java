@@ -75,11 +75,7 @@ public final class Session implements AutoCloseable {
    * @param proof what the password was checked against. It is null on a node without passwords,
    *     where a name that is no role may do anything.
    */
-  public record Login(String user, @Nullable Verifier proof) {
-    public Login(String user, boolean unproven) {
-      this(user, null);
-    }
-  }
+  public record Login(String user, @Nullable Verifier proof) {}
 
   Session(
       Sessions node,
@@ -405,7 +401,9 @@ public final class Session implements AutoCloseable {
   /** A table to write to, with every change that was made to it before this transaction. */
   public Table table(String name) {
     transaction.catchUpOnce();
-    return withCatalog(catalog -> find(catalog, name));
+    Table table = withCatalog(catalog -> find(catalog, name));
+    transaction.lastTarget().note(table);
+    return table;
   }
 
   public Target target(String verb, String table, List<String> columns) {
@@ -413,6 +411,7 @@ public final class Session implements AutoCloseable {
     return withCatalog(
         catalog -> {
           Table found = find(catalog, table);
+          transaction.lastTarget().note(found);
           return new Target(verb, found, columns).refusing(catalog.closedOf(found.id()));
         });
   }

@@ -21,6 +21,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.door.session.role.Access;
@@ -37,6 +38,7 @@ public final class SessionQuery {
   private final Session session;
   private final String sql;
   private final List<@Nullable Type> declared;
+  private final long preparedIn;
   private QueryEngine.Prepared plan;
   private Set<Integer> keys = Set.of();
   private Set<Integer> plannedKeys = keys;
@@ -47,6 +49,7 @@ public final class SessionQuery {
     this.session = session;
     this.sql = sql;
     this.declared = declared;
+    preparedIn = session.transaction().number();
     AsOf asOf = session.variables().asOf();
     plan = prepare(asOf == null ? session.transaction().moment() : momentOf(asOf));
   }
@@ -171,7 +174,10 @@ public final class SessionQuery {
     if (plan.catalogVersion() != state.catalog().version() || !keys.equals(plannedKeys)) {
       QueryEngine.Prepared fresh = node.engine().prepare(state.catalog(), sql, declared, keys);
       if (!fresh.fields().equals(fields()) || !fresh.parameters().equals(parameters())) {
-        throw new WinnowException(SqlState.NOT_SUPPORTED, RESULT_CHANGED);
+        // A client that has only just prepared it has done nothing wrong, and need only try again.
+        boolean isNew = preparedIn == transaction.number();
+        throw new WinnowException(
+            isNew ? CatalogCommit.CONFLICT : SqlState.NOT_SUPPORTED, RESULT_CHANGED);
       }
       plan = fresh;
       plannedKeys = keys;

@@ -89,6 +89,11 @@ final class ValuesInsert {
     return parameters;
   }
 
+  /** False if the table's columns are no longer those by which its parameters were typed. */
+  boolean isFor(Table table) {
+    return table.fields().equals(target.table().fields());
+  }
+
   private void keep(List<Cell> row) {
     kept.add(row);
     if ((long) kept.size() * row.size() > MAX_KEPT_CELLS) {

@@ -41,7 +41,7 @@ record Compiled(
             && Plans.hasScan(plan)
             && Plans.has(plan, each -> each instanceof Plan.Aggregate || each instanceof Plan.Sort)
             && !Plans.has(plan, Plan.SystemScan.class::isInstance)
- && Plans.scans(plan).noneMatch(scan -> scan.mode() == Plan.Mode.KEYS)
+            && Plans.scans(plan).noneMatch(scan -> scan.mode() == Plan.Mode.KEYS)
             && Stability.SNAPSHOT.covers(plan);
     return new Compiled(
         identity,

@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.rows.store.LogBlock;
@@ -49,8 +48,8 @@ public record RowWrite(
     /** Throws unless a state allows rows for these tables, along with these changes. */
     void require(LedgerState state, List<Long> tables, @Nullable CatalogCommit changes) {
       for (long table : tables) {
-        if (table <= state.index()) {
-          CatalogCommand.find(state, table);
+        if (table <= state.index() && state.catalog().table(table) == null) {
+          throw CatalogCommit.droppedMeanwhile();
         }
       }
       check.accept(state.catalog());

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Callbacks;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.LedgerState;
 
@@ -103,8 +104,10 @@ final class TableWriter {
   /** Fails everything if the table is gone. */
   void checkTable(LedgerState state) {
     if (state.index() >= table && state.catalog().table(table) == null) {
-      var dropped = new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped");
-      giveUp(dropped, dropped);
+      giveUp(
+          new WinnowException(
+              SqlState.OUTCOME_UNKNOWN, "the table has been dropped, with or without these rows"),
+          CatalogCommit.droppedMeanwhile());
     }
   }
 

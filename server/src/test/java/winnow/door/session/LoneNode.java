@@ -113,6 +113,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   private final Replica replica;
   private final Door door;
   private boolean judging = true;
+  private volatile LedgerState lagging;
 
   public LoneNode(Path folder, Map<String, String> settings, SslContext tls) {
     machine =
@@ -223,6 +224,17 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
         state().at(state().index() + 1).with(catalog.with(catalog.objects().with(id, closed))));
   }
 
+  /** Shows this earlier state until the next linearizable read. */
+  public void lagUntilRead(LedgerState earlier) {
+    lagging = earlier;
+  }
+
+  @Override
+  public LedgerState state() {
+    LedgerState earlier = lagging;
+    return earlier == null ? replica.state() : earlier;
+  }
+
   /** Stops the watermark, or lets it catch up. */
   public synchronized void judge(boolean on) {
     judging = on;
@@ -301,6 +313,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   @Override
   public CompletableFuture<LedgerState> read() {
     reads.incrementAndGet();
+    lagging = null;
     return CompletableFuture.completedFuture(state());
   }
 

@@ -1,6 +1,5 @@
 package winnow.door.session.backup;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;

@@ -44,7 +44,7 @@ public final class LifetimeRules {
   private static final int CLOSING_STEPS_AT_ONCE = 1_000;
 
   /** No role can have this name, so it may do anything. */
-  private static final Session.Login NODE_ITSELF = new Session.Login("", false);
+  private static final Session.Login NODE_ITSELF = new Session.Login("", null);
 
   private static final Map<String, String> SETTINGS = Map.of("statement_timeout", "60000");
 

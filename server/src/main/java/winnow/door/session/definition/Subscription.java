@@ -232,7 +232,7 @@ public record Subscription(
   public Session open(Sessions node, Map<String, String> settings) {
     Premise stands = stands(node.ledger().state().catalog());
     // No role can have an empty name, so nothing limits this login.
-    Session session = node.open(new Session.Login("", false), settings, _ -> {});
+    Session session = node.open(new Session.Login("", null), settings, _ -> {});
     session.actOnlyWhile(stands);
     return session;
   }

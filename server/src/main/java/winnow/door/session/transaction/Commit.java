@@ -86,7 +86,7 @@ final class Commit {
       return endSeq;
     } catch (RuntimeException thrown) {
       WinnowException failure = WinnowException.of(thrown);
-      if (!visible && changes.size() > 0 && failure.state().equals(SqlState.UNDEFINED_TABLE)) {
+      if (!visible && failure.state().equals(SqlState.UNDEFINED_TABLE)) {
         // Each table was there when its statement ran, so the transaction is worth another try.
         throw CatalogCommit.conflict(failure.getMessage());
       }

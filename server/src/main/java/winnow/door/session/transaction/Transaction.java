@@ -15,7 +15,6 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
@@ -39,6 +38,7 @@ public final class Transaction {
   private final Session session;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final PipelinedWrites pipelined;
+  private final LastTarget lastTarget;
   private Changes changes;
   private @Nullable PendingRows rows;
   private CopiedTables copied = CopiedTables.NONE;
@@ -52,6 +52,8 @@ public final class Transaction {
   private long startMicros = UNPINNED;
   private long statementMicros = UNPINNED;
   private long acknowledged;
+  private long number;
+
   private boolean caughtUp;
   private boolean queried;
   private boolean inStatement;
@@ -73,6 +75,7 @@ public final class Transaction {
     this.node = node;
     this.session = session;
     pipelined = new PipelinedWrites(node);
+    lastTarget = new LastTarget(node);
     changes = new Changes(node);
   }
 
@@ -313,7 +316,10 @@ public final class Transaction {
       return null;
     }
     try {
-      Table table = CatalogCommand.find(node.ledger().state(), id);
+      Table table = node.ledger().state().catalog().table(id);
+      if (table == null) {
+        throw CatalogCommit.droppedMeanwhile();
+      }
       RowCommit writer = new RowCommit(node, session.id(), rows, permit());
       long timeoutMillis =
           LongStream.of(session.variables().timeoutMillis(), Backend.currentLimitMillis())
@@ -332,8 +338,18 @@ public final class Transaction {
   }
 
   /** The error to report. Call it before {@link #fail}. */
-  public WinnowException explain(WinnowException error) {
+  public WinnowException explain(WinnowException failure) {
+    WinnowException error = lastTarget.explain(failure);
     return committedPart == null ? error : Outcomes.afterPart(committedPart, error);
+  }
+
+  public LastTarget lastTarget() {
+    return lastTarget;
+  }
+
+  /** Tells it from the session's other transactions. */
+  public long number() {
+    return number;
   }
 
   public void fail() {
@@ -400,6 +416,8 @@ public final class Transaction {
     caughtUp = false;
     queried = false;
     basis = null;
+    lastTarget.forget();
+    number++;
     status = Session.Status.IDLE;
     watermark = UNPINNED;
     startMicros = UNPINNED;
