@@ -9,6 +9,7 @@
 **Fix.** A catalog property names the one folder that counts: the first, until `--take-over` names another. A folder's name is its real path and a random id in it, so neither a copy nor a new folder in its place counts. 0.6.0 ignores both.
 
 **Designs that were dropped.** Counting any folder that has all earlier rows counts the second one too, which is whole. Waiting for all folders lets one trial stop expiry for good. A file of its own for the id failed the test that `--check` notices damage to any file, so it is in the lock's.
+The first fix answered 0.6.0's last call with a text, which a run of that command showed to fail.
 
 **Cost.** Who changes folders must say `--take-over`. A run that ends through a node of 0.6.0 lets nothing expire.
 

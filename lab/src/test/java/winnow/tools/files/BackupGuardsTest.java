@@ -67,6 +67,22 @@ class BackupGuardsTest {
   }
 
   @Test
+  void theCallThatEndsABackupOf060CountsUntilAFolderIsAwaited() throws Exception {
+    create("WITH (expire_after_backup = on)");
+    String finish =
+        rows(db, "SELECT cluster_id, table_id FROM sys.coverage, sys.columns")
+            .getFirst()
+            .replaceAll("(.*)\\|(.*)", "CALL sys.backup_finish('$1', '%d', '$2')");
+    insert("t", 1, 1);
+    number(db, finish.formatted(number(db, "SELECT watermark()")));
+    expire("t");
+    run("backup", backup);
+    insert("t", 2, 1);
+    number(db, finish.formatted(number(db, "SELECT watermark()")));
+    assertExpiryWaits("t");
+  }
+
+  @Test
   void neitherACopyOfTheFolderNorANewOneInItsPlaceLetsRowsExpire() throws Exception {
     create("WITH (expire_after_backup = on)");
     run("backup", backup);

@@ -104,8 +104,14 @@ public final class Procedures {
                       number(3),
                       number(4),
                       name.equals("backup_keys")));
+      // The command of 0.6.0 names no folder, and reads a number.
       case "backup_finish/3" ->
-          row(Type.TEXT, () -> noteBackup(text(0), number(1), text(2), null, false));
+          row(
+              Type.INT8,
+              () -> {
+                noteBackup(text(0), number(1), text(2), null, false);
+                return Batch.of(LongColumn.of(number(1)));
+              });
       case "backup_finish/5" ->
           row(Type.TEXT, () -> noteBackup(text(0), number(1), text(2), text(3), number(4) == 1));
       case "restore_begin/1" -> sealed(BackupCut.FORMAT, this::begin);
