@@ -54,7 +54,23 @@ public enum Fault {
   /** The victims are slow in one way of {@link Slowness}, and the next time in another. */
   SLOW_NODE,
   /** All stop, and every copy of the key index is deleted. */
-  LOSE_INDEX;
+  LOSE_INDEX,
+  /** The nodes of a zone reach each other, and nobody else. */
+  CUT_ZONE,
+  PAUSE_ZONE,
+  /** The nodes of a zone are killed and emptied, and start again only when the fault ends. */
+  DESTROY_ZONE,
+  /** One node reaches only its own zone for a while, and then that zone is destroyed. */
+  STRAND;
+
+  /** Whether its victims are the nodes of one zone, however many those are. */
+  public boolean strikesZone() {
+    return this == CUT_ZONE || this == PAUSE_ZONE || destroysZone();
+  }
+
+  boolean destroysZone() {
+    return this == DESTROY_ZONE || this == STRAND;
+  }
 
   /** Whether rows must be readable within five seconds during it too. */
   public boolean excusesNoDelay() {

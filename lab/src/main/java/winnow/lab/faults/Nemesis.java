@@ -48,6 +48,7 @@ public final class Nemesis {
   private final Rig rig;
   private final RandomGenerator random;
   private final Scenarios scenarios;
+  private final ZoneFaults zones;
   private final long holdMillis;
   private final LongPredicate servedSince;
   private final Consumer<String> log;
@@ -72,15 +73,16 @@ public final class Nemesis {
     this.servedSince = servedSince;
     this.log = log;
     scenarios = new Scenarios(rig, random, log);
+    zones = new ZoneFaults(rig, log);
   }
 
-  public boolean isPossible(Fault fault) {
+  public boolean isPossible(Fault fault) throws SQLException {
     return switch (fault) {
       case GROW -> rig.spare() >= 0;
       case SHRINK -> rig.members().size() > SMALLEST_CLUSTER;
       case VOTER_CHANGE -> rig.tolerance() > 1;
       case KILL_ALL, POWER_LOSS_ALL, CLOCK_JUMP, LOSE_INDEX -> true;
-      default -> rig.tolerance() > 0;
+      default -> rig.tolerance() > 0 && (!fault.strikesZone() || zones.isPossible(fault));
     };
   }
 
@@ -95,6 +97,7 @@ public final class Nemesis {
             || fault == Fault.SLOW_NODE
             || fault == Fault.VOTER_CHANGE
             || fault.leavesNoMajority()
+            || fault.strikesZone()
             || rig.tolerance() == 0;
     Aim aim = (wanted == Aim.REPAIR && tooMuch) || fault == Fault.INBOUND ? Aim.LEADER : wanted;
     requireNoneStopped(List.of());
@@ -112,9 +115,12 @@ public final class Nemesis {
       }
       Pause.millis(Scenarios.STALE_MILLIS);
     }
+    if (fault == Fault.STRAND) {
+      zones.makeRoomForAllCopies(victims);
+    }
     int leader = rig.leader();
     if (aim == Aim.FREEZE) {
-      victims = withFreezing(victims, fault == Fault.RESTORE);
+      victims = withFreezing(victims, fault == Fault.RESTORE || fault.strikesZone());
     }
     log.accept(fault + " of " + victims + " at " + aim + "; the leader is " + leader);
     long struck = System.nanoTime();
@@ -173,6 +179,9 @@ public final class Nemesis {
               : aim == Aim.FOLLOWER ? nodes.size() : random.nextInt(nodes.size() + 1),
           leader);
     }
+    if (fault.strikesZone()) {
+      return zones.choose(fault, nodes);
+    }
     int count =
         switch (fault) {
           case KILL_ALL,
@@ -220,10 +229,16 @@ public final class Nemesis {
           Folders.delete(rig.cluster.folder(node).resolve("keys"));
         }
       }
-      case PAUSE -> victims.forEach(rig.cluster::pause);
+      case PAUSE, PAUSE_ZONE -> victims.forEach(rig.cluster::pause);
       case POWER_LOSS, POWER_LOSS_ALL -> losePower(victims);
       case ISOLATE, SPLIT, DEAF, MUTE, PARTIAL ->
           victims.forEach(node -> partition(fault, node, victims));
+      case CUT_ZONE -> apply(Fault.SPLIT, victims);
+      case DESTROY_ZONE -> zones.destroy(victims);
+      case STRAND -> {
+        zones.strandFirst(victims);
+        zones.destroy(victims);
+      }
       case LAG -> {
         int leader = rig.leader();
         victims.forEach(node -> rig.network.delay(leader, node, random.nextInt(50, 300)));
@@ -364,12 +379,13 @@ public final class Nemesis {
     }
   }
 
-  private void lift(Fault fault, List<Integer> victims) throws IOException {
+  private void lift(Fault fault, List<Integer> victims) throws IOException, SQLException {
     for (Switch which : Switch.values()) {
       set(victims, which, 0);
     }
     if ((fault.sparesMajority() || fault == Fault.FULL_ELECTION)
         && !fault.harmsDisk()
+        && !fault.destroysZone()
         && fault != Fault.KILL
         && fault != Fault.POWER_LOSS) {
       requireAllRunning(List.of());
@@ -377,7 +393,7 @@ public final class Nemesis {
     requireAllRunning(victims);
     rig.network.heal();
     switch (fault) {
-      case PAUSE, CHAOS -> victims.forEach(rig.cluster::resume);
+      case PAUSE, PAUSE_ZONE, CHAOS -> victims.forEach(rig.cluster::resume);
       case SLOW_NODE -> endSlowness.run();
       case FAILED_SYNC -> losePower(victims);
       case REFOUND -> rig.wipe(rig.members().getFirst());
@@ -390,5 +406,8 @@ public final class Nemesis {
       default -> {}
     }
     rig.start(rig.stopped());
+    if (fault == Fault.STRAND) {
+      rig.tolerate(Rig.MAX_TOLERANCE);
+    }
   }
 }

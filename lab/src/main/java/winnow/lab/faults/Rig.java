@@ -1,5 +1,7 @@
 package winnow.lab.faults;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +88,17 @@ public final class Rig implements AutoCloseable {
       List<String> addresses = client.rows("SELECT \"sql\" FROM sys.nodes WHERE voter");
       return members.stream().filter(n -> addresses.contains(endpoints.hosts().get(n))).toList();
     }
+  }
+
+  /** These members by their zones, in the same order. */
+  ListMultimap<String, Integer> byZone(List<Integer> nodes) throws SQLException {
+    ImmutableListMultimap.Builder<String, Integer> zones = ImmutableListMultimap.builder();
+    try (Client client = operator()) {
+      for (int node : nodes) {
+        zones.put(client.rows("SELECT zone" + unretired(node)).getFirst(), node);
+      }
+    }
+    return zones.build();
   }
 
   /** The nodes that are marked as lagging, with the causes. */

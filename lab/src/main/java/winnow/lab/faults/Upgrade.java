@@ -64,7 +64,10 @@ public final class Upgrade {
 
   /** Each round of restarts needs the members to stay the same. */
   public static boolean allows(Fault fault) {
-    return fault != Fault.GROW && fault != Fault.SHRINK && fault != Fault.VOTER_CHANGE;
+    return fault != Fault.GROW
+        && fault != Fault.SHRINK
+        && fault != Fault.VOTER_CHANGE
+        && fault != Fault.STRAND;
   }
 
   public void run() throws IOException, SQLException {

@@ -51,6 +51,7 @@ public final class Promises implements Callable<Integer> {
   private static final int FINAL_TIMEOUT_SECONDS = 120;
   private static final int SETTLE_MILLIS = 6000;
   private static final int TENANTS = 2;
+  private static final int USUAL_ZONES = 3;
 
   /** How many nodes a fault strikes. */
   enum Victims {
@@ -63,7 +64,7 @@ public final class Promises implements Callable<Integer> {
 
   @Option(
       names = "--healthy",
-      description = "With --url: no node will fail, so the five seconds are judged too.")
+      description = "With --url: no node will fail, so delays and errors are judged too.")
   boolean healthy;
 
   @Option(names = "--nodes", description = "Nodes to start.")
@@ -144,7 +145,8 @@ public final class Promises implements Callable<Integer> {
 
   @Option(
       names = "--zones",
-      description = "Zones to spread the nodes over. --upgrade restarts one at a time.")
+      description =
+          "Zones to spread the nodes over; 0 is 3 if a fault needs them. --upgrade restarts one at a time.")
   int zones;
 
   @Option(names = "--seed", description = "Decides the faults and the rows, but not the timing.")
@@ -283,6 +285,9 @@ public final class Promises implements Callable<Integer> {
   private void underOwnFaults(Path dir, SplittableRandom random) throws IOException, SQLException {
     List<String> all = Tuning.draw(random.split(), rate, settings);
     log("Settings " + String.join(" ", all));
+    if (zones == 0 && !upgrade && faults.stream().anyMatch(Fault::strikesZone)) {
+      zones = USUAL_ZONES;
+    }
     String[] options = zones == 0 ? new String[0] : new String[] {"--zones=" + zones};
     try (Rig rig =
         new Rig(
@@ -336,6 +341,8 @@ public final class Promises implements Callable<Integer> {
       history.episodes.add(
           nemesis.strike(
               fault, aim, victims.get(random.nextInt(victims.size())) == Victims.MINORITY));
+    } else {
+      log(fault + " is left out, since this cluster has no room for it");
     }
   }
 

@@ -1,5 +1,6 @@
 package winnow.lab.promises;
 
+import com.google.common.collect.Streams;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,11 @@ final class Service {
         findings.broke(probe.promise(), history.describe(probe) + ", not " + probe.allowed());
       }
     }
+    if (knowsFaults) {
+      errorsWithNoFault()
+          .forEach(
+              call -> findings.broke(Promise.NO_ERROR_WITHOUT_A_FAULT, history.describe(call)));
+    }
     if (acknowledged.isEmpty() || live.isEmpty()) {
       findings.broke(Promise.A_MAJORITY_SERVES, "nothing was ever written and read");
     }
@@ -79,6 +85,22 @@ final class Service {
         checkRefusal(episode, findings);
       }
     }
+  }
+
+  /**
+   * Only the retryable ones, since other rules judge the rest. A client may learn a moment late
+   * that a fault has ended its connection.
+   */
+  private Stream<Call> errorsWithNoFault() {
+    Stream<Probe> unexplained = history.probes.stream().filter(probe -> !probe.isAllowed());
+    return Streams.<Call>concat(
+            calls.stream(),
+            history.numbers.stream(),
+            history.fresh.stream(),
+            history.times.stream(),
+            unexplained)
+        .filter(call -> !call.succeeded() && Client.isRetryable(call.error().split(" ")[0]))
+        .filter(call -> history.isCalm(call.sent() - SECOND, call.ended()));
   }
 
   private boolean mayFail(Call call, boolean knowsFaults) {
@@ -194,11 +216,7 @@ final class Service {
                 acknowledged.size(),
                 history.reads.size(),
                 errors,
-                calls.stream()
-                    .filter(
-                        call ->
-                            !call.succeeded() && history.isCalm(call.sent() - SECOND, call.ended()))
-                    .count(),
+                errorsWithNoFault().count(),
                 stallSeconds(first, end));
   }
 

@@ -34,6 +34,7 @@ final class Transfers {
   private static final String NO_TABLE = "42P01";
   private static final String MADE_LATER = "22023";
   private static final String TIMED_OUT = "57014";
+  private static final String OUTCOME_UNKNOWN = "40003";
 
   /** The errors which promise that nothing was stored. */
   private static final Set<String> REFUSALS = Set.of("57P03", "40001", TIMED_OUT);
@@ -164,7 +165,8 @@ final class Transfers {
           }
           return link.run(rollsBack ? "ROLLBACK" : "COMMIT");
         };
-    Probe probe = link.probe(name, hurried ? Set.of(DONE, TIMED_OUT) : Set.of(DONE), send);
+    Probe probe =
+        link.probe(name, hurried ? Set.of(DONE, TIMED_OUT, OUTCOME_UNKNOWN) : Set.of(DONE), send);
     if (probe.succeeded()) {
       history.otherRows.addAndGet(rollsBack ? 0 : rows);
       return rollsBack ? Fate.NOT_STORED : Fate.STORED;

@@ -93,6 +93,7 @@ class DoctoredHistoryTest {
 
   @Test
   void anHonestHistoryPasses() {
+    fault(Fault.KILL_ALL, 6, 7);
     write(Form.COPY, 6, TIMED_OUT, 3);
     store(write(Form.COPY, 6, TIMED_OUT, 4), 0, false);
     read(new Query.Scan(View.EXCLUDED, 0, 9), 6, 4, -1, -1, second.row(0) + "|2|1|t");
@@ -133,12 +134,14 @@ class DoctoredHistoryTest {
 
   @Test
   void aRowStoredThoughItsErrorDeniedItIsCaught() {
+    fault(Fault.KILL_ALL, 6, 7);
     store(write(Form.COPY, 6, "57P03 no majority", 3), 0, false);
     assertThat(broken()).containsExactly(Promise.REFUSED_WRITES_STORE_NOTHING);
   }
 
   @Test
   void halfAStatementIsCaught() {
+    fault(Fault.KILL_ALL, 6, 7);
     store(write(Form.COPY, 6, TIMED_OUT, 3, 4), 0, false);
     assertThat(broken()).containsExactly(Promise.STATEMENTS_ARE_ATOMIC);
   }
@@ -357,6 +360,7 @@ class DoctoredHistoryTest {
 
   @Test
   void aWriteThatIgnoresARevokedRightIsCaught() {
+    fault(Fault.KILL_ALL, 0, 1);
     Set<String> refused = Set.of("42501");
     history.probes.add(
         new History.Probe(
@@ -421,6 +425,19 @@ class DoctoredHistoryTest {
 
     fault(Fault.KILL_ALL, 6, 12);
     assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aRetryableErrorIsCaughtUnlessAFaultExplainsIt() {
+    write(Form.COPY, 10, "57P03 no majority", 3);
+    fault(Fault.KILL_ALL, 6, 8);
+    assertThat(broken()).containsExactly(Promise.NO_ERROR_WITHOUT_A_FAULT);
+
+    fault(Fault.KILL_ALL, 10, 12);
+    assertThat(broken()).isEmpty();
+
+    history.fresh.add(new History.Choice(0, 20 * SECOND, 21 * SECOND, TIMED_OUT, 0, 4));
+    assertThat(broken()).containsExactly(Promise.NO_ERROR_WITHOUT_A_FAULT);
   }
 
   @Test
