@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import winnow.KnownBug;
 import winnow.base.host.DiskFile;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
@@ -189,8 +188,19 @@ class RetirementTest {
     rig.world.nodes().forEach(SimNode::start);
     rig.world.runFor(120_000);
 
-    KnownBug.shows(
-        "no alarm", () -> assertThat(rig.repair(older).lostTables()).as("no alarm").isNotEmpty());
+    assertThat(rig.repair(older).lostTables()).containsExactly(rig.table.id());
+  }
+
+  @Test
+  void rowsDoNotCountAsLostWhileAHolderOfTheirVolumeIsDown() {
+    fill(Form.ARCHIVED);
+    String path = firstVolume(older);
+    rig.world.nodes().forEach(SimNode::kill);
+    List.of(older, other).forEach(node -> node.disk().lose(path));
+    rig.world.nodes().stream().filter(node -> !node.equals(leaver)).forEach(SimNode::start);
+    rig.world.runFor(50_000);
+
+    assertThat(rig.repair(older).lostTables()).isEmpty();
   }
 
   private static String firstVolume(SimNode node) {

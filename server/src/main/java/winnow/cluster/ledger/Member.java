@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     can. It too is only a hint.
  * @param restarting from when it is told to stop until it has started again and caught up. Others
  *     go round it as if it lagged.
+ * @param diskBroken whether its disk has long failed every write, and not for lack of space. Its
+ *     copies are then made anew elsewhere.
  */
 public record Member(
     int id,
@@ -25,7 +27,8 @@ public record Member(
     boolean writable,
     boolean voter,
     @Nullable LagCause lagging,
-    boolean restarting) {
+    boolean restarting,
+    boolean diskBroken) {
   /** One that does not lag. */
   public Member(
       int id,
@@ -35,7 +38,7 @@ public record Member(
       boolean up,
       boolean writable,
       boolean voter) {
-    this(id, identity, place, phase, up, writable, voter, null, false);
+    this(id, identity, place, phase, up, writable, voter, null, false, false);
   }
 
   /** Where a node is. Addresses are HOST:PORT, and the zone is empty if none was named. */
@@ -67,31 +70,43 @@ public record Member(
   }
 
   Member at(Place changed) {
-    return new Member(id, identity, changed, phase, up, writable, voter, lagging, restarting);
+    return new Member(
+        id, identity, changed, phase, up, writable, voter, lagging, restarting, diskBroken);
   }
 
   Member in(Phase changed) {
-    return new Member(id, identity, place, changed, up, writable, voter, lagging, restarting);
+    return new Member(
+        id, identity, place, changed, up, writable, voter, lagging, restarting, diskBroken);
   }
 
   Member withUp(boolean changed) {
-    return new Member(id, identity, place, phase, changed, writable, voter, lagging, restarting);
+    return new Member(
+        id, identity, place, phase, changed, writable, voter, lagging, restarting, diskBroken);
   }
 
   Member withWritable(boolean changed) {
-    return new Member(id, identity, place, phase, up, changed, voter, lagging, restarting);
+    return new Member(
+        id, identity, place, phase, up, changed, voter, lagging, restarting, diskBroken);
   }
 
   Member withVote(boolean changed) {
-    return new Member(id, identity, place, phase, up, writable, changed, lagging, restarting);
+    return new Member(
+        id, identity, place, phase, up, writable, changed, lagging, restarting, diskBroken);
   }
 
   Member withLagging(@Nullable LagCause changed) {
-    return new Member(id, identity, place, phase, up, writable, voter, changed, restarting);
+    return new Member(
+        id, identity, place, phase, up, writable, voter, changed, restarting, diskBroken);
   }
 
   Member withRestarting(boolean changed) {
-    return new Member(id, identity, place, phase, up, writable, voter, lagging, changed);
+    return new Member(
+        id, identity, place, phase, up, writable, voter, lagging, changed, diskBroken);
+  }
+
+  Member withDiskBroken(boolean changed) {
+    return new Member(
+        id, identity, place, phase, up, writable, voter, lagging, restarting, changed);
   }
 
   /** Whether new copies of anything may be put here. */

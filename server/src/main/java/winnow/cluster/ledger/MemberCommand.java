@@ -74,6 +74,13 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
+  record SetDiskBroken(int member, boolean broken) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return put(state, find(state, member).withDiskBroken(broken));
+    }
+  }
+
   /** Marks a member as lagging, or with no cause takes the mark away. */
   record SetLagging(int member, Member.@Nullable LagCause cause) implements MemberCommand {
     @Override

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -192,7 +193,10 @@ public final class Volumes {
         : read(volume).thenApply(list -> memory.places.get(volume, _ -> new Places(list)));
   }
 
-  /** Fails with UNAVAILABLE if no holder has given a sound copy for some seconds. */
+  /**
+   * Fails with UNAVAILABLE if no holder has given a sound copy for some seconds. Its cause is
+   * DATA_CORRUPTED if each has said that it has none.
+   */
   public CompletableFuture<SegmentList> read(Volume volume) {
     SegmentList known = memory.lists.getIfPresent(volume);
     if (known != null) {
@@ -246,14 +250,16 @@ public final class Volumes {
       return failedFuture(
           new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped"));
     }
-    CompletableFuture<SegmentList> list = failedFuture(unavailable(volume, holders));
+    CompletableFuture<SegmentList> list = failedFuture(unavailable(volume, holders, false));
+    Set<Integer> mayHaveIt = ConcurrentHashMap.newKeySet();
+    holders.stream().filter(holder -> !state.cluster().isRetired(holder)).forEach(mayHaveIt::add);
     for (int holder : inOrderOfAsking(state, holders)) {
-      list = list.exceptionallyCompose(_ -> ask(holder, volume));
+      list = list.exceptionallyCompose(_ -> ask(holder, volume, () -> mayHaveIt.remove(holder)));
     }
     return list.exceptionallyCompose(
         _ ->
             host.nowMillis() >= untilMillis
-                ? failedFuture(unavailable(volume, holders))
+                ? failedFuture(unavailable(volume, holders, mayHaveIt.isEmpty()))
                 : ledger
                     .await(later -> !holdersOf(later, volume).equals(holders), PAUSE_MILLIS)
                     .handle((_, _) -> true)
@@ -272,14 +278,21 @@ public final class Volumes {
     return order;
   }
 
-  private CompletableFuture<SegmentList> ask(int holder, Volume volume) {
+  private CompletableFuture<SegmentList> ask(int holder, Volume volume, Runnable onLacking) {
     return host.network()
         .call(holder, new Ask(volume), host.patience().millis(CALL_MILLIS))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null
+                  && WinnowException.of(failure).state().equals(SqlState.DATA_CORRUPTED)) {
+                onLacking.run();
+              }
+            })
         .thenCompose(
             list ->
                 list.checksum() == volume.checksum()
                     ? completedFuture(list)
-                    : failedFuture(unavailable(volume, List.of(holder))));
+                    : failedFuture(unavailable(volume, List.of(holder), false)));
   }
 
   private static List<Integer> holdersOf(LedgerState state, Volume volume) {
@@ -287,11 +300,15 @@ public final class Volumes {
     return lot == null ? List.of() : lot.holders();
   }
 
-  private static WinnowException unavailable(Volume volume, List<Integer> holders) {
+  private static WinnowException unavailable(
+      Volume volume, List<Integer> holders, boolean allLackIt) {
     return new WinnowException(
         SqlState.UNAVAILABLE,
         "none of the nodes %s that hold the list of extents %d to %d can read it"
             .formatted(holders, volume.bounds().firstId(), volume.bounds().lastId()),
-        "Try again. winnow status shows which nodes are down.");
+        "Try again. winnow status shows which nodes are down.",
+        allLackIt
+            ? new WinnowException(SqlState.DATA_CORRUPTED, "no holder has a sound copy")
+            : null);
   }
 }

@@ -1,5 +1,6 @@
 package winnow.rows.repair;
 
+import com.google.common.base.Throwables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,9 @@ final class Losses {
         .get()
         .whenCompleteAsync(
             (_, failure) -> {
-              if (failure != null && Mender.isDamage(failure) && asksAll) {
+              if (failure != null
+                  && Throwables.getCausalChain(failure).stream().anyMatch(Mender::isDamage)
+                  && asksAll) {
                 failuresInARow.merge(new Id(lacked), 1, Integer::sum);
               } else {
                 failuresInARow.remove(new Id(lacked));

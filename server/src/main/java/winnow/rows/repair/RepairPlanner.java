@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -238,6 +239,7 @@ public final class RepairPlanner {
     Set<Integer> lost = endangered ? overdue.actually : overdue.counted;
     return holders.stream()
         .filter(id -> isIn(Member.Phase.ACTIVE, id) && (cluster.isUp(id) || !lost.contains(id)))
+        .filter(id -> !Objects.requireNonNull(cluster.member(id)).diskBroken())
         .toList();
   }
 

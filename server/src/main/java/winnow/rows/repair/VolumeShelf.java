@@ -138,10 +138,14 @@ public final class VolumeShelf {
     try {
       return read(path(volume), volume.checksum(), open);
     } catch (WinnowException | UncheckedIOException failure) {
-      if (!Shortage.caused(failure) && disk.surelyExists(path(volume))) {
+      if (Shortage.caused(failure)) {
+        throw WinnowException.of(failure);
+      }
+      if (disk.surelyExists(path(volume))) {
         damaged.add(volume);
       }
-      throw WinnowException.of(failure);
+      throw new WinnowException(
+          SqlState.DATA_CORRUPTED, "cannot read " + path(volume), null, failure);
     }
   }
 

@@ -12,6 +12,7 @@ import winnow.base.host.Setting;
 import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
@@ -42,6 +43,10 @@ public final class DiskHealth {
   private volatile long failedMillis;
   private volatile long usualAppendMillis;
   private volatile long lastAppendMillis;
+
+  /** How many probes in a row have failed although there was space. */
+  private long failedProbes;
+
   private boolean proposing;
 
   private DiskHealth(Host host, Ledger ledger) {
@@ -132,8 +137,10 @@ public final class DiskHealth {
       try {
         host.disk().replace(Draft.FOLDER + "/probe", new byte[PROBE_BYTES]);
         failing = false;
+        failedProbes = 0;
         LOG.info("The disk works again");
       } catch (UncheckedIOException failure) {
+        failedProbes = full || Shelf.isLackOfSpace(failure) ? 0 : failedProbes + 1;
         failed(failure);
       }
     }
@@ -158,16 +165,20 @@ public final class DiskHealth {
   private void publish() {
     Member self = ledger.state().cluster().member(ledger.self());
     boolean writable = !full && !failing && !restoring;
-    if (!proposing
-        && self != null
-        && self.phase() != Member.Phase.RETIRED
-        && self.writable() != writable) {
-      proposing = true;
-      Callbacks.on(
-          loop,
-          ledger.propose(new MemberCommand.SetWritable(self.id(), writable)),
-          _ -> proposing = false,
-          _ -> proposing = false);
+    boolean broken =
+        failedProbes * PROBE_AFTER_MILLIS > host.settings().getLong(Setting.REPAIR_DOWN_MILLIS);
+    if (proposing || self == null || self.phase() == Member.Phase.RETIRED) {
+      return;
     }
+    if (self.diskBroken() != broken && ClusterLevel.current() > ClusterLevel.FIRST) {
+      propose(new MemberCommand.SetDiskBroken(self.id(), broken));
+    } else if (self.writable() != writable) {
+      propose(new MemberCommand.SetWritable(self.id(), writable));
+    }
+  }
+
+  private void propose(MemberCommand change) {
+    proposing = true;
+    Callbacks.on(loop, ledger.propose(change), _ -> proposing = false, _ -> proposing = false);
   }
 }

@@ -189,11 +189,15 @@ public final class Shelf {
       test.sync();
       test.read(0, bytes, 0, bytes.length);
     } catch (UncheckedIOException failure) {
-      if (disk.freeBytes() >= FULL_BYTES && !NO_SPACE.matcher(failure.toString()).find()) {
+      if (disk.freeBytes() >= FULL_BYTES && !isLackOfSpace(failure)) {
         throw failure;
       }
       disk.syncFolder("");
     }
+  }
+
+  static boolean isLackOfSpace(RuntimeException failure) {
+    return NO_SPACE.matcher(failure.toString()).find();
   }
 
   /** Closes segments that were not used lately, if too many are open or they take too much heap. */

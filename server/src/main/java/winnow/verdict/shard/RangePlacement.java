@@ -450,6 +450,7 @@ public final class RangePlacement {
   private boolean isFit(int node) {
     return member(node).phase() == Member.Phase.ACTIVE
         && !unfit.contains(node)
+        && !member(node).diskBroken()
         && !seating.isSpared(node);
   }
 
