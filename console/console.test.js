@@ -73,7 +73,8 @@ function trades(from, count, change = (trade) => trade) {
 
 async function run(sql) {
   await page.fill("#sql", sql);
-  await page.click("#run");
+  // A panel above that is refreshed can move the button from under a click.
+  await page.press("#run:enabled", "Enter");
 }
 
 const shows = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
@@ -312,7 +313,7 @@ test("refuses a SET that no statement follows, and says how long another holds",
   assert.match(await noteOf("BEGIN; SET winnow.fresh = on; COMMIT"), /SET has no effect/);
   assert.match(
     await noteOf("SET TimeZone = 'Asia/Tokyo'; SHOW TimeZone; RESET TimeZone"),
-    /^SET, for this run only\n1 row\nRESET\n\d+ ms$/,
+    /^SET, for this run only\n1 row\nRESET\n[\d,]+ ms$/,
   );
   await shows("#answer td", "Asia/Tokyo");
 });
