@@ -24,6 +24,9 @@ advertises an address that changes at each start needs it each time.
 
 If the original has ended, the copy rightly serves. If the original is then started again, both do (`SoleVoterCopyTest`, expected to fail).
 
+**One case is closed:** that in which no operator gave the original up, because both are on one machine. The restart note's link leads to the member's last folder there, and `SupersededFolder` stops a start at the old address if that folder
+is newer (`theOriginalDoesNotStartAgainOnTheMachineOfItsCopy`). The link does not outlast a reboot, and does not cross containers. To go back to an older copy in another folder, the newer one must now be renamed first.
+
 | Attempt (reasoned, not built) | Result |
 |---|---|
 | The original looks for a successor | Its folder and machine are bit for bit those of a plain restart, and name no other address. |

@@ -60,10 +60,27 @@ class SoleVoterCopyTest {
   }
 
   @Test
+  void theOriginalDoesNotStartAgainOnTheMachineOfItsCopy() throws Exception {
+    original.kill(0);
+    copy.up("768m", List.of());
+    winnerAfterInsert(copy, "copy");
+
+    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy " + copy.folder(0));
+    copy.kill(0);
+    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy " + copy.folder(0));
+
+    copy.start(0);
+    assertThat(winnerAfterInsert(copy, "again")).containsExactly("copy");
+  }
+
+  @Test
   void aKeyHasOneWinnerThoughTheOriginalStartsAgainAfterItsCopy() throws Exception {
     original.kill(0);
     copy.up("768m", List.of());
     Set<String> winners = new HashSet<>(winnerAfterInsert(copy, "copy"));
+    // Out of the original's sight, as on another machine.
+    copy.kill(0);
+    Files.move(copy.folder(0), copy.dir().resolve("elsewhere"));
 
     KnownBug.shows(
         "the winners of one key",

@@ -18,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -59,15 +60,14 @@ final class NoteFile implements Closeable {
   }
 
   static NoteFile open(NodePaths paths, long identity) throws IOException {
-    Object user = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
-    Path notes = paths.memory().resolve("winnow-" + user);
+    Path notes = notes(paths);
     Files.createDirectories(notes, PosixFilePermissions.asFileAttribute(PRIVATE));
-    if (!Files.getAttribute(notes, "unix:uid", NOFOLLOW_LINKS).equals(user)
+    if (!Files.getAttribute(notes, "unix:uid", NOFOLLOW_LINKS).equals(user())
         || !Files.getPosixFilePermissions(notes, NOFOLLOW_LINKS).equals(PRIVATE)) {
       throw new IOException("other users have access to " + notes);
     }
     sweep(notes);
-    String name = Long.toHexString(identity) + "-" + Files.readString(BOOT_ID).strip();
+    String name = name(identity);
     RandomAccessFile file = new RandomAccessFile(notes.resolve(name).toFile(), "rw");
     try {
       if (file.getChannel().tryLock() == null) {
@@ -80,6 +80,28 @@ final class NoteFile implements Closeable {
       file.close();
       throw failure;
     }
+  }
+
+  /**
+   * The member's last folder on this machine since its boot, if that is another and still exists.
+   */
+  static Optional<Path> lastFolder(NodePaths paths, long identity) throws IOException {
+    Path link = notes(paths).resolve(name(identity) + LINK);
+    return Files.exists(link) && !Files.isSameFile(link, paths.data())
+        ? Optional.of(Files.readSymbolicLink(link))
+        : Optional.empty();
+  }
+
+  private static Object user() throws IOException {
+    return Files.getAttribute(Path.of("/proc/self"), "unix:uid");
+  }
+
+  private static Path notes(NodePaths paths) throws IOException {
+    return paths.memory().resolve("winnow-" + user());
+  }
+
+  private static String name(long identity) throws IOException {
+    return Long.toHexString(identity) + "-" + Files.readString(BOOT_ID).strip();
   }
 
   private static void sweep(Path notes) throws IOException {

@@ -134,6 +134,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     if (!papers.hasJoined()) {
       papers = join(host, paths, place, seeds, papers);
     }
+    SupersededFolder.refuse(paths, papers, place);
     if (Voter.acceptsDamage(host)) {
       LOG.warn(
           "ledger.accept_damage is set, so lost entries go unnoticed. Start without it next time");
