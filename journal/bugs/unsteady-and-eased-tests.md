@@ -19,6 +19,7 @@ Edits after a failure, checked by a model that had not made them:
 | `LargeClusterTest` | Its seeds hid [a bug](slow-leader-delays-readable-rows.md) | A test that shows it |
 | `AllAmendedTest` | The old test was wrong, but the new one weaker: no read overlapped the judging. | The readers start at once, with `winnow.fresh`. |
 | `TransactionsTest` | The old test demanded more than the manual. The new one checks as many exact numbers, and twice as many balances. | It also bounds the lowered numbers under load. |
+| The simulator's `Consensus` | True to life: of three real nodes, one that ran 10 ms in each 200 for 20 s was never marked down. | None |
 | `LeadershipTest` | It followed a deliberate change, but left past lateness untested. | It tests both. |
 
 Tests of known bugs now rule other causes out. `UnreachableRowsTest`, `LongRegexTest` and `AllAmendedTest` first pass like work without the trigger. The flood in `LargeClusterTest` must refuse nothing, and its standstill must end.
