@@ -10,6 +10,8 @@
 
 Waiting alone would never end beside loads that overlap. So once the oldest has ended, the waiter asks new ones to pause (`LoadPause`). Leaving the partial rows out of a backup cannot work, since later rows may have lost to them.
 
-**Cost.** A backup or export waits for loads, and large loads can wait for each other meanwhile. Rows of a span expire as late as its last. Loads from before FINALIZE have no span, so a floor can still split those.
+**Cost.** A backup or export waits for loads, and large loads can wait for each other meanwhile. Rows of a span expire as late as its last.
+
+**Still open.** Loads from before FINALIZE have no span, so a floor can split those (`BackupBeforeFinalizingTest.aFloorSplitsNoLoad…`, expected to fail). Their segments look like any others, and at level 1 an entry must have 0.6.0's effect. `restore --table` numbers rows anew, and drops the spans too.
 
 **Test.** `WholeLoadsTest`.

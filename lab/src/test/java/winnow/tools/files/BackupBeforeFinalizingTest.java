@@ -2,6 +2,7 @@ package winnow.tools.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,20 +12,19 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.base.wire.ClusterLevel;
 import winnow.lab.cluster.ProcessCluster;
 
-/** A routine backup leaves the way back from an upgrade open. */
+/** Backups and floors in a cluster that can still go back to 0.6.0. */
 class BackupBeforeFinalizingTest {
   @TempDir Path dir;
 
   @Test
   @Timeout(300)
   void theFolderHoldsNothingThatTheEarlierReleaseCannotRead() throws Exception {
-    ProcessCluster.run(
-        List.of("tar", "-xzf", "src/test/released/0.6.0.tar.gz", "-C", dir.toString()), Map.of());
     Path backup = dir.resolve("routine");
-    try (ProcessCluster cluster = ProcessCluster.start(dir, 3);
+    try (ProcessCluster cluster = upgraded();
         Connection db = cluster.connect(0)) {
       execute(db, "CREATE TABLE loaded (id int PRIMARY KEY, note text)");
       execute(db, "INSERT INTO loaded SELECT g, repeat('n', 80) FROM generate_series(1, 250000) g");
@@ -39,5 +39,26 @@ class BackupBeforeFinalizingTest {
       ClusterLevel.reached(ClusterLevel.highest());
     }
     assertThat(backup.resolve("contents")).hasBinaryContent(written);
+  }
+
+  @Test
+  @Timeout(300)
+  void aFloorSplitsNoLoadFromBeforeTheUpgradeIsFinalized() throws Exception {
+    try (ProcessCluster cluster = upgraded();
+        Connection db = cluster.connect(0)) {
+      execute(db, "CREATE TABLE loaded (id int PRIMARY KEY, note text)");
+      execute(db, "INSERT INTO loaded SELECT g, repeat('n', 40) FROM generate_series(1, 900000) g");
+      long end = number(db, "SELECT max(_seq) FROM loaded");
+      execute(db, "ALTER TABLE loaded EXPIRE BEFORE " + end);
+      long left = number(db, "SELECT count(*) FROM loaded");
+      KnownBug.shows(
+          "rows of the load", () -> assertThat(left).as("rows of the load").isEqualTo(900_000));
+    }
+  }
+
+  private ProcessCluster upgraded() throws Exception {
+    ProcessCluster.run(
+        List.of("tar", "-xzf", "src/test/released/0.6.0.tar.gz", "-C", dir.toString()), Map.of());
+    return ProcessCluster.start(dir, 3);
   }
 }
