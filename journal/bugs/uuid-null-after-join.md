@@ -12,4 +12,6 @@ It took a uuid of the hashed side of which the query asked only `IS NULL`, `IS N
 
 **Fix.** Both take their stand-ins from `Dictionaries.blanks`, whose uuid is a valid one.
 
-**Test.** `JoinedNullsTest`, seen failing. **Cost.** A blanked uuid that spills without its dictionary takes 16 bytes.
+**Test.** `JoinedNullsTest`, seen failing. The seeded `CrossingsOracleTest` finds it too, in each of its three runs. With half as many queries, one version of it did not.
+
+**Cost.** A blanked uuid that spills without its dictionary takes 16 bytes.

@@ -13,7 +13,7 @@ import winnow.lab.cluster.ProcessCluster;
 
 class CrossingsOracleTest {
   private static final int ROWS = 450;
-  private static final int QUERIES = 1200;
+  private static final int QUERIES = 2400;
 
   @ParameterizedTest
   @CsvSource({

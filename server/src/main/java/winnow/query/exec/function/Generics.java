@@ -16,7 +16,7 @@ import winnow.query.plan.Expr;
 
 /** The functions that take arguments of any type. */
 final class Generics {
-  /** These and the forms that the {@link Compiler} computes itself. All are immutable. */
+  /** These and the other forms that are not in the {@link Library}. All are immutable. */
   static final Set<String> NAMES =
       Set.of(
           "and",
@@ -25,6 +25,7 @@ final class Generics {
           "nullif",
           "= any",
           ArraySearch.NAME,
+          KeyFilter.FUNCTION,
           "not",
           "is null",
           "is not null",

@@ -19,7 +19,7 @@ import winnow.rows.segment.Condition;
  * @param atLeast how many of them differ, or a few less
  */
 public record KeyFilter(long low, long high, int atLeast, byte[] bits) {
-  private static final String FUNCTION = "among keys";
+  static final String FUNCTION = "among keys";
 
   private static final int EXACT_BITS_PER_VALUE = 256;
   private static final int EXACT_BITS = 1 << 18;

@@ -1,0 +1,214 @@
+package winnow.query.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.cluster.Sql;
+import winnow.node.EmbeddedNode;
+
+/**
+ * Caches, materialized views and plain reads all give a model's answers, live, in blocks and at
+ * every past watermark of random histories. {@code -Dhistories=2,3} tries other seeds.
+ */
+class HistoriesTest {
+  private static final int STEPS = 70;
+  private static final int RECENT_WATERMARKS = 5;
+  private static final List<String> EXPIRED = List.of("72000");
+  private static final String[] SETTINGS = {
+    "extent.rows=" + RandomHistory.EXTENT_ROWS, "expiry.graceMillis=100", "query.fewGroups=8"
+  };
+  private static final Pattern TABLE = Pattern.compile("(\\w+)\\.deals");
+
+  /** Each is asked of every schema, which stands in place of the {@code @}. */
+  private static final List<String> REPORTS =
+      """
+      SELECT count(*) FROM @.deals d
+      SELECT sum(quantity), count(quantity) FROM @.deals d WHERE account = 'A'
+      SELECT account, sum(quantity), max(id) FROM @.deals d GROUP BY 1
+      SELECT max(quantity) FROM @.deals d
+      SELECT count(DISTINCT id) FROM @.deals d WHERE quantity > 0
+      SELECT account, sum(quantity) FROM @.deals d GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+      SELECT id, account, sum(quantity) FROM @.deals d GROUP BY 1, 2 ORDER BY 3 DESC NULLS LAST, 1, 2 LIMIT 2
+      SELECT day, id, version, account FROM @.deals d WHERE id % 3 = 0"""
+          .lines()
+          .toList();
+
+  private static final List<String> VIEWS =
+      """
+      SELECT day, sum(quantity) AS total, count(*) FROM @.deals d GROUP BY 1
+      SELECT day, account, min(quantity) AS total, max(id) FROM @.deals d WHERE version < 3 GROUP BY 1, 2"""
+          .lines()
+          .toList();
+
+  /** A question, and the same without views or whole rows, which the model lacks. */
+  private record Question(String sql, String spelledOut) {
+    Question(String sql) {
+      this(sql, sql.replace("count(d.*)", "count(d.id)"));
+    }
+  }
+
+  private record Readers(Connection cached, Connection plain, Connection block) {}
+
+  private record Asked(String sql, long watermark) {}
+
+  private final Map<Asked, List<String>> modelled = new HashMap<>();
+
+  @TempDir Path dir;
+
+  static LongStream seeds() {
+    return Pattern.compile(",")
+        .splitAsStream(System.getProperty("histories", "1"))
+        .mapToLong(Long::parseLong);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void oneNodeAnswersAsTheModelDoes(long seed) throws Exception {
+    try (EmbeddedNode node = EmbeddedNode.start(dir, SETTINGS)) {
+      run(node.endpoints(), seed, STEPS);
+    }
+  }
+
+  @Test
+  void nodesThatShareResultsAnswerAsTheModelDoes() throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3, SETTINGS)) {
+      run(cluster.endpoints(), 0, STEPS / 2);
+    }
+  }
+
+  private void run(Endpoints nodes, long seed, int steps) throws SQLException {
+    try (Connection writer = nodes.connect(0);
+        Connection first = nodes.connect(0);
+        Connection second = nodes.connect(1);
+        Connection plain = nodes.connect(2);
+        Connection block = nodes.connect(2)) {
+      RandomHistory history = new RandomHistory(writer, seed);
+      List<Question> questions = questions(writer);
+      for (Connection reader : List.of(first, second, plain, block)) {
+        Sql.execute(reader, "SET winnow.fresh = on");
+      }
+      Sql.execute(plain, "SET winnow.cache = off");
+      Random random = new Random(~seed);
+      DealModel ofBlock = history.past().getLast();
+      for (int step = 0; step < steps; step++) {
+        history.step(step > steps / 2);
+        List<DealModel> past = history.past().reversed();
+        if (step % RECENT_WATERMARKS == 0) {
+          Sql.execute(block, "ROLLBACK; BEGIN; SELECT watermark(); SAVEPOINT sound");
+          ofBlock = past.getFirst();
+        }
+        boolean asksAll = step == steps / 2 || step == steps - 1;
+        for (Question question : questions) {
+          // A result that is asked for at every watermark would never be stretched over one.
+          if (asksAll || random.nextInt(3) == 0) {
+            Question dated = dated(question, history);
+            Readers readers = new Readers(random.nextBoolean() ? first : second, plain, block);
+            compareLive(readers, dated, past.getFirst(), ofBlock);
+            for (DealModel then :
+                past.subList(0, asksAll ? past.size() : Math.min(past.size(), RECENT_WATERMARKS))) {
+              Sql.execute(readers.cached, "SET winnow.as_of = " + then.watermark());
+              List<String> cached = answer(readers.cached, dated.sql);
+              if (asksAll || !cached.equals(expected(readers, dated, then))) {
+                compare(cached, readers, dated, past.getFirst(), then);
+              }
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** Makes the views too. */
+  private static List<Question> questions(Connection writer) throws SQLException {
+    List<Question> questions = new ArrayList<>();
+    for (String schema : List.of("public", "latest", "raw", "excluded")) {
+      REPORTS.forEach(report -> questions.add(new Question(report.replace("@", schema))));
+    }
+    for (String schema : List.of("public", "latest")) {
+      questions.add(new Question("SELECT count(d.*) FROM " + schema + ".deals d"));
+      for (String view : VIEWS) {
+        String name = schema + VIEWS.indexOf(view);
+        String query = view.replace("@", schema);
+        Sql.execute(writer, "CREATE MATERIALIZED VIEW " + name + " AS " + query);
+        for (String read :
+            List.of("SELECT * FROM %s v", "SELECT total FROM %s v WHERE day = :open")) {
+          questions.add(new Question(read.formatted(name), read.formatted("(" + query + ")")));
+        }
+      }
+    }
+    questions.add(
+        new Question("SELECT day, count(*) FROM keys.deals d WHERE day >= :open GROUP BY 1"));
+    return questions;
+  }
+
+  private static Question dated(Question question, RandomHistory history) {
+    String day = "'" + history.firstOpenDay() + "'";
+    return new Question(
+        question.sql.replace(":open", day), question.spelledOut.replace(":open", day));
+  }
+
+  private void compareLive(Readers readers, Question question, DealModel now, DealModel ofBlock)
+      throws SQLException {
+    Sql.execute(readers.cached, "RESET winnow.as_of");
+    assertThat(answer(readers.cached, question.sql))
+        .as("%s, live at %d", question.sql, now.watermark())
+        .isEqualTo(expected(readers, question, now));
+    List<String> inBlock = answer(readers.block, question.sql);
+    Sql.execute(readers.block, "ROLLBACK TO sound");
+    compare(inBlock, readers, question, now, ofBlock);
+  }
+
+  /** Rows may be freed between the two reads, so the cached one came first. */
+  private void compare(
+      List<String> cached, Readers readers, Question question, DealModel now, DealModel then)
+      throws SQLException {
+    Sql.execute(readers.plain, "SET winnow.as_of = " + then.watermark());
+    List<String> plain = answer(readers.plain, question.sql);
+    List<String> expected = expected(readers, question, then);
+    assertThat(plain)
+        .as("%s, without caches at %d", question.sql, then.watermark())
+        .isIn(expected, then.floor() < now.floor() ? EXPIRED : expected);
+    assertThat(cached)
+        .as("%s, with caches at %d", question.sql, then.watermark())
+        .isIn(expected, plain);
+  }
+
+  private List<String> expected(Readers readers, Question question, DealModel model)
+      throws SQLException {
+    Asked asked = new Asked(question.spelledOut, model.watermark());
+    List<String> rows = modelled.get(asked);
+    if (rows == null) {
+      String ofConstants =
+          TABLE.matcher(asked.sql).replaceAll(table -> model.rowsOf(table.group(1)));
+      rows = Sql.rows(readers.plain, ofConstants).stream().sorted().toList();
+      modelled.put(asked, rows);
+    }
+    return rows;
+  }
+
+  private static List<String> answer(Connection reader, String sql) throws SQLException {
+    try {
+      return Sql.rows(reader, sql).stream().sorted().toList();
+    } catch (SQLException refused) {
+      if (EXPIRED.contains(refused.getSQLState())) {
+        return EXPIRED;
+      }
+      throw new SQLException(sql + ": " + refused.getMessage(), refused);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package winnow.query.engine;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import winnow.lab.cluster.Sql;
+import winnow.query.engine.DealModel.Deal;
+
+/**
+ * Changes the table {@code deals} in seeded steps, and keeps a model of each watermark. Most steps
+ * are one row of a recent trade, so that many a result is the same before and after a few of them.
+ */
+final class RandomHistory {
+  static final int EXTENT_ROWS = 12;
+  private static final int RECENT_ROWS = 3;
+
+  private final Connection writer;
+  private final Random random;
+  private final List<Deal> sent = new ArrayList<>();
+  private final List<DealModel> past = new ArrayList<>();
+  private LocalDate firstOpenDay = LocalDate.of(2024, 1, 1);
+  private int trades;
+  private int expired;
+  private long floor;
+  private int notes;
+
+  RandomHistory(Connection writer, long seed) throws SQLException {
+    this.writer = writer;
+    this.random = new Random(seed);
+    Sql.execute(
+        writer,
+        """
+        CREATE TABLE deals (day date, id int, version int, cancelled bool, account text,
+          quantity bigint, note0 text, PRIMARY KEY (day, id, version))
+        WITH (version_column = version, cancel_column = cancelled)""");
+    send(EXTENT_ROWS, this::newTrade);
+    noteWatermark();
+  }
+
+  /** Oldest first. */
+  List<DealModel> past() {
+    return past;
+  }
+
+  LocalDate firstOpenDay() {
+    return firstOpenDay;
+  }
+
+  void step(boolean mayExpire) throws SQLException {
+    switch (random.nextInt(mayExpire ? 22 : 20)) {
+      case 0, 1, 2, 3, 4, 5 -> send(1, this::newTrade);
+      case 6, 7, 8 -> send(1, () -> again(RECENT_ROWS, 1, true));
+      case 9, 10, 11 -> send(1, () -> again(RECENT_ROWS, 1, false));
+      case 12 -> send(1, () -> again(sent.size(), random.nextInt(-1, 2), random.nextBoolean()));
+      case 13 -> send(EXTENT_ROWS, this::newTrade);
+      case 14 -> send(EXTENT_ROWS, () -> again(sent.size(), random.nextInt(-1, 3), false));
+      case 15 -> {
+        // The second statement is an extent of nothing but losers.
+        send(EXTENT_ROWS, () -> again(sent.size(), 0, false));
+        send(EXTENT_ROWS, () -> again(sent.size(), 0, false));
+      }
+      case 16 -> alter("ADD COLUMN extra" + past.size() + " int");
+      case 17 -> alter("RENAME note%d TO note%d".formatted(notes, ++notes));
+      case 18, 19 -> {
+        firstOpenDay = firstOpenDay.plusDays(1);
+        alter("CLOSE day BEFORE '" + firstOpenDay + "'");
+      }
+      default -> expireBefore(past.get(random.nextInt(past.size())));
+    }
+    noteWatermark();
+  }
+
+  private void expireBefore(DealModel cut) throws SQLException {
+    alter("EXPIRE BEFORE " + cut.watermark());
+    expired = Math.max(expired, cut.sent().size());
+    floor = Math.max(floor, cut.watermark());
+  }
+
+  private void noteWatermark() throws SQLException {
+    past.add(
+        new DealModel(Sql.number(writer, "SELECT watermark()"), List.copyOf(sent), expired, floor));
+  }
+
+  private void alter(String change) throws SQLException {
+    Sql.execute(writer, "ALTER TABLE deals " + change);
+  }
+
+  private void send(int rows, Supplier<Deal> next) throws SQLException {
+    int first = sent.size();
+    while (sent.size() < first + rows) {
+      sent.add(next.get());
+    }
+    Sql.execute(
+        writer,
+        "INSERT INTO deals (%s) VALUES %s"
+            .formatted(
+                DealModel.COLUMNS,
+                sent.stream().skip(first).map(Deal::sql).collect(joining(", "))));
+  }
+
+  /** Some are of a day that stays open. */
+  private Deal newTrade() {
+    return deal(
+        firstOpenDay.plusDays(random.nextInt(4) == 0 ? 99 : random.nextInt(2)), trades++, 1, false);
+  }
+
+  /** Another row of a trade among the last so many rows, or a new trade if those are closed. */
+  private Deal again(int lastRows, int versionsLater, boolean cancelled) {
+    List<Deal> open =
+        sent.reversed().stream()
+            .filter(deal -> !deal.day().isBefore(firstOpenDay))
+            .limit(lastRows)
+            .toList();
+    if (open.isEmpty()) {
+      return newTrade();
+    }
+    Deal known = open.get(random.nextInt(1 + random.nextInt(open.size())));
+    return deal(known.day(), known.id(), known.version() + versionsLater, cancelled);
+  }
+
+  private Deal deal(LocalDate day, int id, int version, boolean cancelled) {
+    return new Deal(
+        day,
+        id,
+        version,
+        cancelled,
+        (char) ('A' + random.nextInt(4)),
+        random.nextInt(-3, 9) * (1 + id));
+  }
+}
