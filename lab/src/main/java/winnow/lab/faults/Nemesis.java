@@ -314,6 +314,7 @@ public final class Nemesis {
     set(victims, Switch.DISK_DELAY_MILLIS, 60);
     Pause.millis(300);
     rig.kill(victims);
+    set(victims, Switch.DISK_DELAY_MILLIS, 0);
     long lost = 0;
     for (int node : victims) {
       lost += rig.shim.dropUnsyncedWrites(node, rig.cluster.folder(node), random);
