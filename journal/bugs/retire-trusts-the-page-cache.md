@@ -13,6 +13,7 @@ A cached read of a volume no longer clears its mark as damaged. A holder whose c
 |---|---|
 | Evict the pages first | The tester tried it. Mapped pages stay. |
 | Direct reads after a failed freeze too | That check looks for what the freeze has read, which may be a bad page in the cache. It stays cached. |
+| Read half a megabyte ahead at each jump | A segment of 3 MB took 9 MB of reads. The check now goes in the order of the file, and reads far ahead only while it does. |
 | Fail where `O_DIRECT` is refused | Every file would count as damaged on such a file system, as tmpfs was before Linux 6.6. They are read through the cache, as before. |
 
 **Tests.** `RetirementTest.aCopyThatIsSoundOnlyInThePageCache…` and `theScrubberMendsDamageBeneath…` on the simulated disk, and `UncachedFileTest` on a real one.

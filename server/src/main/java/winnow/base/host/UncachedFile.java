@@ -28,6 +28,7 @@ final class UncachedFile implements DiskFile {
   private final Arena arena;
   private final ByteBuffer window;
   private long windowStart;
+  private int readAheadBytes = ALIGNMENT_BYTES;
 
   @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the file.
   UncachedFile(OpenFiles disk, Path path) throws IOException {
@@ -78,10 +79,13 @@ final class UncachedFile implements DiskFile {
     }
   }
 
+  /** It reads far ahead only while the reads go on in order. */
   private void moveWindowTo(long position) {
+    boolean inOrder = position == windowStart + window.limit();
+    readAheadBytes = inOrder ? Math.min(WINDOW_BYTES, 2 * readAheadBytes) : ALIGNMENT_BYTES;
     windowStart = position & -ALIGNMENT_BYTES;
     window.limit(0);
-    ByteBuffer whole = window.duplicate().clear();
+    ByteBuffer whole = window.duplicate().limit(readAheadBytes);
     window.limit(disk.watched(() -> LocalFile.moved(path, channel.read(whole, windowStart))));
     if (position >= windowStart + window.limit()) {
       throw new UncheckedIOException(new EOFException(path + " ends early"));

@@ -132,13 +132,16 @@ final class ChunkReader {
 
   /** Checks a chunk, and the checksums of its slices. */
   void verify(Chunk chunk) {
+    if (!chunk.sliced()) {
+      borrow(chunk);
+      return;
+    }
+    // In the file's order, since no page cache makes up for a step back.
+    ByteBuffer stored =
+        BitPacking.view(unchecked(chunk.checksumPosition(0), chunk.slices() * Integer.BYTES));
     byte[] bytes = borrow(chunk);
-    if (chunk.sliced()) {
-      ByteBuffer stored =
-          BitPacking.view(unchecked(chunk.checksumPosition(0), chunk.slices() * Integer.BYTES));
-      for (int slice = 0; slice < chunk.slices(); slice++) {
-        requireChecksum(chunk, chunk.checksum(bytes, slice), stored.getInt());
-      }
+    for (int slice = 0; slice < chunk.slices(); slice++) {
+      requireChecksum(chunk, chunk.checksum(bytes, slice), stored.getInt());
     }
   }
 
