@@ -43,6 +43,7 @@ final class Broker implements AutoCloseable {
   /** Of its credentials, as PEM text. */
   final String authority;
 
+  private final Uuid clusterId = Uuid.randomUuid();
   private final Path logs;
   private final Properties settings = new Properties();
   private final Admin admin;
@@ -50,11 +51,15 @@ final class Broker implements AutoCloseable {
   private KafkaRaftServer server;
 
   Broker(Path folder) throws Exception {
+    this(folder, ProcessCluster.freePort(3), Map.of());
+  }
+
+  /** It listens on this port and the next, and its controller on the one after those. */
+  Broker(Path folder, int port, Map<String, String> otherSettings) throws Exception {
     Secrets secrets = new Secrets(Files.createDirectories(folder).resolve("secrets"));
     secrets.create();
     credentials = secrets.issue(List.of("127.0.0.1"));
     authority = pem("CERTIFICATE", credentials.inUse().authority().getEncoded());
-    int port = ProcessCluster.freePort(3);
     plain = "127.0.0.1:" + port;
     secured = "127.0.0.1:" + (port + 1);
     String controller = "127.0.0.1:" + (port + 2);
@@ -87,6 +92,7 @@ final class Broker implements AutoCloseable {
     settings.put(
         "ssl.keystore.certificate.chain",
         pem("CERTIFICATE", credentials.inUse().certificate().getEncoded()));
+    settings.putAll(otherSettings);
     format(folder, settings);
     server = start(settings);
     Map<String, Object> client = Map.of("bootstrap.servers", plain);
@@ -98,6 +104,24 @@ final class Broker implements AutoCloseable {
     KafkaRaftServer started = new KafkaRaftServer(KafkaConfig.fromProps(settings), Time.SYSTEM);
     started.startup();
     return started;
+  }
+
+  /** Starts broker 2 of the same cluster, which the caller shuts down. */
+  KafkaRaftServer startSecond(Path folder, String address, String controller) throws IOException {
+    Properties its = new Properties();
+    its.put("process.roles", "broker");
+    its.put("node.id", "2");
+    its.put("log.dirs", folder.resolve("log").toString());
+    its.put("listeners", "PLAINTEXT://" + address);
+    its.put("controller.listener.names", "CONTROLLER");
+    its.put("controller.quorum.voters", "1@" + controller);
+    its.put("controlled.shutdown.enable", "false");
+    format(folder, its);
+    return start(its);
+  }
+
+  Admin admin() {
+    return admin;
   }
 
   /** What a replica of the topic's first partition would hold now. */
@@ -132,12 +156,12 @@ final class Broker implements AutoCloseable {
         .formatted(kind, Base64.getMimeEncoder().encodeToString(encoded));
   }
 
-  private static void format(Path folder, Properties settings) throws IOException {
+  private void format(Path folder, Properties settings) throws IOException {
     Path file = Files.createDirectories(folder).resolve("server.properties");
     try (Writer out = Files.newBufferedWriter(file)) {
       settings.store(out, null);
     }
-    String[] arguments = {"format", "-c", file.toString(), "--cluster-id=" + Uuid.randomUuid()};
+    String[] arguments = {"format", "-c", file.toString(), "--cluster-id=" + clusterId};
     StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream()));
   }
 

@@ -120,6 +120,11 @@ public final class Target {
     return closed.bound();
   }
 
+  /** The least value of this column that is in no closed period. */
+  public long firstOpen(String column) {
+    return closed.column() == table.indexOf(column) ? closed.bound() : ClosedPeriod.NO_BOUND;
+  }
+
   /** For a backup's rows. They have been stored once, so no limit on input may keep them out. */
   public Target forSavedRows() {
     return new Target(verb, table, names(), true, rounds, keys, ClosedPeriod.NONE);

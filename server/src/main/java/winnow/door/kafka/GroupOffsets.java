@@ -13,13 +13,17 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import winnow.base.wire.ClusterLevel;
 import winnow.door.session.definition.Subscription;
 
 /**
  * This node's place in a consumer group: its partitions, and how far each has been stored. Kafka's
  * consumer fetches nothing. Each commit names the topic's id, since Kafka takes one that was meant
- * for a deleted topic of the same name.
+ * for a deleted topic of the same name. A commit that does not name it is not ours, and says
+ * nothing of what is stored.
  */
 final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   private static final Duration ASK = Duration.ofSeconds(10);
@@ -30,20 +34,32 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
    * @param epoch of a leader whose log has been read up to it, by which a broker tells whether its
    *     own log differs before it
    * @param known false if it is only the subscription's start, since Kafka has no commit
+   * @param early whether the first message from {@code start_time} on is still to come
    */
-  record Position(long offset, Optional<Integer> epoch, boolean known) {
+  record Position(long offset, Optional<Integer> epoch, boolean known, boolean early) {
     /** From a broker's answer, where an unknown epoch is negative. */
     static Position of(long offset, int epoch) {
-      return new Position(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), true);
+      return new Position(offset, epoch < 0 ? Optional.empty() : Optional.of(epoch), true, false);
+    }
+
+    /** This place, once the reader has come to it. */
+    Position reached(boolean stillEarly) {
+      return new Position(offset, epoch, true, stillEarly);
+    }
+
+    boolean isAt(Position other) {
+      return offset == other.offset && epoch.equals(other.epoch);
     }
   }
 
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Subscription subscription;
   private final KafkaTopic topic;
   private final TopicStart start;
   private final Map<Integer, Position> stored = new TreeMap<>();
 
   GroupOffsets(Subscription subscription, KafkaTopic topic, TopicStart start) {
+    this.subscription = subscription;
     this.topic = topic;
     this.start = start;
     consumer = new KafkaConsumer<>(ConsumerSettings.of(subscription, topic.addresses()));
@@ -67,10 +83,11 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
     stored.forEach(
         (partition, at) -> {
-          if (at.known) {
+          // The short label cannot say that a position is early.
+          if (at.known && (!at.early || ClusterLevel.current() > ClusterLevel.FIRST)) {
             commits.put(
                 new TopicPartition(topic.name(), partition),
-                new OffsetAndMetadata(at.offset, at.epoch, topic.id().toString()));
+                new OffsetAndMetadata(at.offset, at.epoch, label(at)));
           }
         });
     return commits;
@@ -83,13 +100,37 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     Map<TopicPartition, OffsetAndMetadata> commits =
         consumer.committed(Set.copyOf(partitions), ASK);
     for (TopicPartition partition : partitions) {
-      OffsetAndMetadata commit = commits.get(partition);
-      stored.put(
-          partition.partition(),
-          commit == null || TopicStart.isOther(commit.metadata(), topic)
-              ? new Position(start.offset(partition.partition()), Optional.empty(), false)
-              : new Position(commit.offset(), commit.leaderEpoch(), true));
+      stored.put(partition.partition(), resume(partition.partition(), commits.get(partition)));
     }
+  }
+
+  Position start(int partition) {
+    return start.position(subscription, partition);
+  }
+
+  private Position resume(int partition, @Nullable OffsetAndMetadata commit) {
+    if (commit == null) {
+      return start(partition);
+    }
+    boolean early = commit.metadata().equals(fullLabel(commit.offset(), true));
+    List<String> ours =
+        List.of(
+            fullLabel(commit.offset(), early), topic.id().toString(), Uuid.ZERO_UUID.toString());
+    return ours.contains(commit.metadata())
+        ? new Position(commit.offset(), commit.leaderEpoch(), true, early)
+        : start(partition);
+  }
+
+  /** A node of 0.6.0 knows only the topic's id as a label. */
+  private String label(Position at) {
+    return ClusterLevel.current() > ClusterLevel.FIRST
+        ? fullLabel(at.offset, at.early)
+        : topic.id().toString();
+  }
+
+  /** It repeats the offset, in case a tool moves a commit and keeps its label. */
+  private String fullLabel(long offset, boolean early) {
+    return topic.id() + " at " + offset + (early ? " before start_time" : "");
   }
 
   @Override

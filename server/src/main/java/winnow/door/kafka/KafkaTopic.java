@@ -19,6 +19,9 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
@@ -26,6 +29,8 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -40,9 +45,15 @@ import winnow.door.session.definition.Subscription;
  * @param id changes when the topic is deleted and made again; zero from brokers before Kafka 2.8
  * @param partitions how many there are; none if the topic does not exist
  * @param leaders by partition, for those that have one now
+ * @param changes grows with each new partition and leader epoch, so it tells the later of two views
  */
 record KafkaTopic(
-    String name, Uuid id, int partitions, Map<Integer, Leader> leaders, List<Node> brokers) {
+    String name,
+    Uuid id,
+    int partitions,
+    Map<Integer, Leader> leaders,
+    List<Node> brokers,
+    long changes) {
   record Leader(Node broker, Optional<Integer> epoch) {}
 
   /** Asks the brokers that were known, and then those that the subscription names. */
@@ -58,8 +69,7 @@ record KafkaTopic(
     IOException last = new IOException("no broker is named");
     for (Node broker : candidates) {
       try {
-        var request = new MetadataRequest.Builder(List.of(subscription.topic()), false);
-        return of(subscription.topic(), link.ask(broker, request, MetadataResponse.class));
+        return askOne(link, broker, subscription.topic());
       } catch (IOException failure) {
         last = failure;
       }
@@ -67,7 +77,25 @@ record KafkaTopic(
     throw last;
   }
 
-  private static KafkaTopic of(String name, MetadataResponse answer) {
+  /**
+   * The latest view that any of its brokers has. One that is cut off from Kafka's controller goes
+   * on answering with an old view, so this fails unless all of them answer.
+   */
+  KafkaTopic newest(BrokerLink link) throws IOException {
+    KafkaTopic newest = this;
+    for (Node broker : brokers) {
+      KafkaTopic view = askOne(link, broker, name);
+      if (view.partitions > 0 && newest.partitions > 0 && !view.id.equals(newest.id)) {
+        throw new IOException("the brokers disagree on the id of topic " + name);
+      }
+      newest = view.changes > newest.changes ? view : newest;
+    }
+    return newest;
+  }
+
+  private static KafkaTopic askOne(BrokerLink link, Node asked, String name) throws IOException {
+    MetadataResponse answer =
+        link.ask(asked, new MetadataRequest.Builder(List.of(name), false), MetadataResponse.class);
     MetadataResponse.TopicMetadata topic = answer.topicMetadata().iterator().next();
     if (topic.error() != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       topic.error().maybeThrow();
@@ -86,7 +114,10 @@ record KafkaTopic(
         topic.topicId(),
         topic.partitionMetadata().size(),
         leaders,
-        List.copyOf(answer.brokers()));
+        List.copyOf(answer.brokers()),
+        topic.partitionMetadata().stream()
+            .mapToLong(each -> 1L + each.leaderEpoch.orElse(0))
+            .sum());
   }
 
   String addresses() {
@@ -138,21 +169,82 @@ record KafkaTopic(
     return atTime(link, partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
   }
 
-  /** The offset at which a subscription begins to read a partition. */
-  long startOffset(BrokerLink link, int partition, StartPoint start) throws IOException {
+  /** The position after a partition's last message, be that in an open transaction. */
+  Position end(BrokerLink link, int partition) throws IOException {
+    return atTime(link, partition, ListOffsetsRequest.LATEST_TIMESTAMP);
+  }
+
+  /**
+   * An offset with the epoch of the message before it. The leader's own epoch would not do: if that
+   * gets no message, the next leader never hears of it, and reports a log that differs.
+   */
+  Position at(BrokerLink link, int partition, long offset) throws IOException {
+    Position first = first(link, partition);
+    if (offset <= first.offset()) {
+      return offset == first.offset() ? first : Position.of(offset, -1);
+    }
+    int epoch = first.epoch().isEmpty() ? -1 : leader(partition).epoch.orElse(-1);
+    while (epoch > 0) {
+      Position earlier = endOfEpoch(link, partition, epoch - 1);
+      if (earlier.offset() < offset) {
+        break;
+      }
+      epoch = earlier.epoch().orElse(-1);
+    }
+    return Position.of(offset, epoch);
+  }
+
+  /** Where the leader's log ends for the last epoch that it has up to this one. */
+  private Position endOfEpoch(BrokerLink link, int partition, int epoch) throws IOException {
+    Leader leader = leader(partition);
+    var wanted =
+        new OffsetForLeaderPartition()
+            .setPartition(partition)
+            .setLeaderEpoch(epoch)
+            .setCurrentLeaderEpoch(leader.epoch.orElse(-1));
+    var topics = new OffsetForLeaderTopicCollection();
+    topics.add(new OffsetForLeaderTopic().setTopic(name).setPartitions(List.of(wanted)));
+    var request = OffsetsForLeaderEpochRequest.Builder.forConsumer(topics);
+    var answer =
+        link.ask(leader.broker, request, OffsetsForLeaderEpochResponse.class)
+            .data()
+            .topics()
+            .find(name)
+            .partitions()
+            .getFirst();
+    requireSuccess(answer.errorCode());
+    return Position.of(answer.endOffset(), answer.leaderEpoch());
+  }
+
+  private Leader leader(int partition) throws IOException {
+    Leader leader = leaders.get(partition);
+    if (leader == null) {
+      throw new IOException("partition " + partition + " of " + name + " has no leader");
+    }
+    return leader;
+  }
+
+  private static void requireSuccess(short errorCode) throws IOException {
+    if (errorCode != Errors.NONE.code()) {
+      throw new IOException(Errors.forCode(errorCode).message());
+    }
+  }
+
+  /** Where a subscription begins to read a partition. */
+  Position start(BrokerLink link, int partition, StartPoint start) throws IOException {
     Long asked =
         start
             .offsets()
             .get(start.offsets().containsKey(partition) ? partition : StartPoint.EVERY_PARTITION);
     Long millis = start.timeMillis();
     if (asked == null && millis == null && !start.latest()) {
-      return first(link, partition).offset();
+      return first(link, partition);
     }
     // Asked first, so that a message which comes between the two questions is not passed over.
-    long end = atTime(link, partition, ListOffsetsRequest.LATEST_TIMESTAMP).offset();
+    long end = end(link, partition).offset();
     if (asked == null) {
       long found = millis == null ? -1 : atTime(link, partition, millis).offset();
-      return found < 0 ? end : found;
+      return at(link, partition, found < 0 ? end : found);
     }
     if (asked > end) {
       throw new WinnowException(
@@ -160,18 +252,19 @@ record KafkaTopic(
           "start_offset %s lies beyond partition %s, which ends at %s"
               .formatted(asked, partition, end));
     }
-    return asked;
+    return at(link, partition, asked);
   }
 
   /** Its offset is negative if no message is as late. */
   private Position atTime(BrokerLink link, int partition, long timeMillis) throws IOException {
-    Leader leader = leaders.get(partition);
-    if (leader == null) {
-      throw new IOException("partition " + partition + " of " + name + " has no leader");
-    }
-    var wanted = new ListOffsetsPartition().setPartitionIndex(partition).setTimestamp(timeMillis);
+    Leader leader = leader(partition);
+    var wanted =
+        new ListOffsetsPartition()
+            .setPartitionIndex(partition)
+            .setTimestamp(timeMillis)
+            .setCurrentLeaderEpoch(leader.epoch.orElse(-1));
     var request =
-        ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_COMMITTED)
+        ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED)
             .setTargetTimes(
                 List.of(new ListOffsetsTopic().setName(name).setPartitions(List.of(wanted))));
     var answer =
@@ -180,9 +273,7 @@ record KafkaTopic(
             .getFirst()
             .partitions()
             .getFirst();
-    if (answer.errorCode() != Errors.NONE.code()) {
-      throw new IOException(Errors.forCode(answer.errorCode()).message());
-    }
+    requireSuccess(answer.errorCode());
     return Position.of(answer.offset(), answer.leaderEpoch());
   }
 }

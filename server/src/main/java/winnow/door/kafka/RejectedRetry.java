@@ -1,16 +1,20 @@
 package winnow.door.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
+import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.Identifiers;
@@ -24,6 +28,7 @@ import winnow.door.session.Argument;
 import winnow.door.session.Portal;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
+import winnow.door.session.definition.RejectionTables;
 import winnow.door.session.definition.Subscription;
 import winnow.door.session.syntax.Statement;
 
@@ -96,22 +101,41 @@ final class RejectedRetry {
     return stored;
   }
 
-  /** A message of which only the start was kept could read as other rows than it had. */
+  /**
+   * Both tables outlive subscriptions, so only what this one wrote counts. Its row for a message
+   * that an earlier one rejected too is among the excluded. A message of which only the start was
+   * kept could read as other rows than it had.
+   */
   private String waitingSql() {
+    Catalog catalog = sessions.ledger().state().catalog();
+    Table rejected = Objects.requireNonNull(catalog.tables().get(subscription.rejectedTable()));
+    Table retried = Objects.requireNonNull(catalog.tables().get(subscription.retriedTable()));
     return """
-        SELECT kafka_partition, kafka_offset, kafka_time, kafka_key, raw, kafka_headers FROM public.%s r
-        WHERE topic = $1 AND length(raw) < %s AND error NOT LIKE '%s%%' AND NOT EXISTS (
-          SELECT 1 FROM public.%s t
-          WHERE t.topic = r.topic AND t.kafka_partition = r.kafka_partition AND t.kafka_offset = r.kafka_offset
-            AND t.kafka_time = r.kafka_time AND (t.error IS NULL OR t.retried_at = '%s'))
+        SELECT kafka_partition, kafka_offset, kafka_time, kafka_key, raw, kafka_headers, error FROM public.%1$s r
+        WHERE topic = $1 AND length(raw) < %2$s AND error NOT LIKE '%%%3$s%%'
+          AND (kafka_partition, kafka_offset, kafka_time, %4$s) IN (
+            SELECT kafka_partition, kafka_offset, kafka_time, %4$s FROM raw.%1$s WHERE topic = $1 AND _seq >= %5$s)
+          AND NOT EXISTS (
+            SELECT 1 FROM public.%6$s t
+            WHERE t.topic = r.topic AND t.kafka_partition = r.kafka_partition AND t.kafka_offset = r.kafka_offset
+              AND t.kafka_time = r.kafka_time AND t._seq >= %7$s AND (t.error IS NULL OR t.retried_at >= '%8$s'))
         ORDER BY r._seq
         """
         .formatted(
-            Identifiers.quote(subscription.rejectedTable()),
+            Identifiers.quote(rejected.name()),
             Rejections.MAX_KEPT_BYTES,
             FetchedMessages.TOO_LARGE.replace("%s", "%"),
-            Identifiers.quote(subscription.retriedTable()),
+            Rejections.digestSql(rejected),
+            firstOwnSeq(catalog, rejected),
+            Identifiers.quote(retried.name()),
+            firstOwnSeq(catalog, retried),
             Instant.EPOCH.plus(subscription.retryMicros(), ChronoUnit.MICROS));
+  }
+
+  /** A query is refused if its bound lies between 0 and the table's floor. */
+  private long firstOwnSeq(Catalog catalog, Table table) {
+    long first = RejectionTables.firstSeq(subscription);
+    return first > catalog.floorOf(table.id()).seq() ? first : 0;
   }
 
   private void hold(Batch batch, int row) {
@@ -119,11 +143,12 @@ final class RejectedRetry {
       budget.reserve(0);
     }
     long micros = ValueWriter.longAt(batch.column(2), row);
+    String error = new String(Objects.requireNonNull(bytes(batch.column(6), row)), UTF_8);
     KafkaMessage message =
         new KafkaMessage(
             (int) ValueWriter.longAt(batch.column(0), row),
             ValueWriter.longAt(batch.column(1), row),
-            micros / 1000,
+            Rejections.messageMillis(micros, error),
             bytes(batch.column(3), row),
             bytes(batch.column(4), row),
             bytes(batch.column(5), row),
@@ -165,11 +190,12 @@ final class RejectedRetry {
   private Batches outcomes(List<KafkaMessage> rejected, Target target) {
     Map<KafkaMessage, String> errors = new HashMap<>();
     rejected.forEach(message -> errors.put(message.rejected(""), message.problem()));
+    long retriedAt = Math.max(subscription.retryMicros(), target.firstOpen("retried_at"));
     OpenRows outcomes = new OpenRows(target.table());
     inHand.forEach(
         (message, micros) -> {
           Rejections.addKey(subscription.topic(), message, micros, outcomes.columns);
-          outcomes.columns[4].addLong(subscription.retryMicros());
+          outcomes.columns[4].addLong(retriedAt);
           String error = errors.get(message);
           if (error != null) {
             outcomes.columns[5].addString(Rejections.printable(error));

@@ -3,6 +3,7 @@ package winnow.door.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,12 +11,15 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Field;
+import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.value.Identifiers;
 import winnow.base.value.Times;
@@ -31,10 +35,16 @@ import winnow.door.session.syntax.Statement;
 /**
  * Gives each rejected message, and each note of a loss, its row in {@code NAME_rejected}. That
  * table outlives topics and subscriptions, so a row's key may belong to something else already.
- * Such a row is stored again, at the next microsecond that is free.
+ * Such a row is stored again, at the next microsecond that is free. A row whose time is in a closed
+ * period gets the first open time, and its error begins with its own.
  */
 final class Rejections {
   static final int MAX_KEPT_BYTES = 1 << 20;
+
+  private static final String KEY = "kafka_key";
+  private static final String HEADERS = "kafka_headers";
+  private static final String MOVED = "its time, %s, is closed in this table: ";
+  private static final Pattern MOVED_FORM = Pattern.compile(MOVED.formatted("([-0-9T:.]+Z)"));
 
   private record Row(KafkaMessage message, long micros) {}
 
@@ -52,8 +62,7 @@ final class Rejections {
   void commit(List<KafkaMessage> messages) {
     List<Row> rows = new ArrayList<>();
     for (KafkaMessage message : messages) {
-      long millis = Math.clamp(message.timeMillis(), 0, Times.MAX_MICROS / 1000 - 1);
-      rows.add(new Row(message, millis * 1000));
+      rows.add(new Row(message, Math.max(ownMicros(message), into().firstOpen("kafka_time"))));
     }
     do {
       for (Row row : rows) {
@@ -70,18 +79,36 @@ final class Rejections {
     } while (!rows.isEmpty());
   }
 
-  /** Those of one partition's stored rows that lost to something else, each at a free key. */
+  private Target into() {
+    return session.target("MESSAGE", subscription.rejectedTable(), List.of());
+  }
+
+  private static long ownMicros(KafkaMessage message) {
+    return Math.clamp(message.timeMillis(), 0, Times.MAX_MICROS / 1000 - 1) * 1000;
+  }
+
+  /** The time of the message whose row has this time and error. */
+  static long messageMillis(long micros, String error) {
+    Matcher moved = MOVED_FORM.matcher(error);
+    return moved.lookingAt() ? Instant.parse(moved.group(1)).toEpochMilli() : micros / 1000;
+  }
+
+  /**
+   * Those of one partition's stored rows that lost to something else, each at the next key that
+   * shows no row. A stored row whose own key shows none has lost to a row that has expired.
+   */
   private List<Row> displaced(List<Row> stored) {
-    Map<Key, String> winners = winners(stored);
+    Table table = into().table();
+    Map<Key, String> winners = winners(table, stored);
     List<Row> displaced = new ArrayList<>();
     for (Row row : stored) {
-      String own = digest(row.message);
+      String own = digest(table, row.message);
       long micros = row.micros;
       String found = winners.get(new Key(row.message.offset(), micros));
-      while (found != null && !found.equals(own)) {
+      while (!own.equals(found) && (found != null || micros == row.micros)) {
         found = winners.get(new Key(row.message.offset(), ++micros));
       }
-      if (found == null && micros > row.micros) {
+      if (found == null) {
         displaced.add(new Row(row.message, micros));
       }
     }
@@ -92,17 +119,17 @@ final class Rejections {
    * The digests of what the table shows at these rows' offsets. A query that names {@code _seq}
    * does not queue behind reports.
    */
-  private Map<Key, String> winners(List<Row> rows) {
+  private Map<Key, String> winners(Table table, List<Row> rows) {
     Set<Long> offsets = rows.stream().map(row -> row.message.offset()).collect(Collectors.toSet());
     LongSummaryStatistics range = offsets.stream().mapToLong(each -> each).summaryStatistics();
     String sql =
         """
-        SELECT kafka_offset, kafka_time,
-          encode(sha256(coalesce(raw, convert_to(coalesce(message, ''), 'UTF8'))), 'hex')
+        SELECT kafka_offset, kafka_time, %s
         FROM public.%s WHERE topic = $1 AND kafka_partition = %s AND kafka_offset BETWEEN %s AND %s
           AND _seq >= 0
         """
             .formatted(
+                digestSql(table),
                 Identifiers.quote(subscription.rejectedTable()),
                 rows.getFirst().message.partition(),
                 range.getMin(),
@@ -125,13 +152,29 @@ final class Rejections {
     return winners;
   }
 
-  /** As the query of {@link #winners} makes it. */
-  private static String digest(KafkaMessage message) {
-    byte[] value = message.value();
-    return (value == null
-            ? Hashing.sha256().hashString(message.occasion(), UTF_8)
-            : Hashing.sha256().hashBytes(value, 0, Math.min(MAX_KEPT_BYTES, value.length)))
-        .toString();
+  /** An expression that tells a row's message or note from any other with its key. */
+  static String digestSql(Table table) {
+    List<String> parts = new ArrayList<>(List.of("raw, convert_to(coalesce(message, ''), 'UTF8')"));
+    for (String column : List.of(KEY, HEADERS)) {
+      if (position(table, column) >= 0) {
+        parts.add(column + ", convert_to('', 'UTF8')");
+      }
+    }
+    return parts.stream()
+        .map("encode(sha256(coalesce(%s)), 'hex')"::formatted)
+        .collect(Collectors.joining(" || "));
+  }
+
+  /** As {@link #digestSql} makes it. */
+  private static String digest(Table table, KafkaMessage message) {
+    return digest(message.value() == null ? message.occasion().getBytes(UTF_8) : message.value())
+        + (position(table, KEY) < 0 ? "" : digest(message.key()))
+        + (position(table, HEADERS) < 0 ? "" : digest(message.headers()));
+  }
+
+  private static String digest(byte @Nullable [] part) {
+    byte[] bytes = part == null ? new byte[0] : part;
+    return Hashing.sha256().hashBytes(bytes, 0, Math.min(MAX_KEPT_BYTES, bytes.length)).toString();
   }
 
   private Batches batch(Row kept, Target target) {
@@ -139,7 +182,11 @@ final class Rejections {
     OpenRows row = new OpenRows(target.table());
     ColumnBuilder[] columns = row.columns;
     addKey(subscription.topic(), message, kept.micros, columns);
-    columns[4].addString(printable(message.problem()));
+    long millis = ownMicros(message) / 1000;
+    boolean moved = kept.micros / 1000 > millis && message.occasion().isEmpty();
+    columns[4].addString(
+        (moved ? MOVED.formatted(Instant.ofEpochMilli(millis)) : "")
+            + printable(message.problem()));
     byte[] value = message.value();
     if (value != null) {
       int length = Math.min(MAX_KEPT_BYTES, value.length);
@@ -148,8 +195,8 @@ final class Rejections {
     } else if (!message.occasion().isEmpty()) {
       columns[5].addString(message.occasion());
     }
-    addBytes(row, "kafka_key", message.key());
-    addBytes(row, "kafka_headers", message.headers());
+    addBytes(row, KEY, message.key());
+    addBytes(row, HEADERS, message.headers());
     row.endRow(0);
     return Batches.of(List.of(row.batch()));
   }
@@ -163,8 +210,12 @@ final class Rejections {
   }
 
   /** A table that 0.5.0 made lacks such a column until its subscription is altered. */
+  private static int position(Table table, String column) {
+    return table.fields().indexOf(new Field(column, Type.BYTEA, false));
+  }
+
   private static void addBytes(OpenRows row, String column, byte @Nullable [] bytes) {
-    int position = row.table.fields().indexOf(new Field(column, Type.BYTEA, false));
+    int position = position(row.table, column);
     if (position >= 0 && bytes != null) {
       row.columns[position].addBytes(bytes, 0, bytes.length);
     }

@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -143,11 +144,18 @@ final class Subscriber {
     Consumer<List<KafkaMessage>> store = some -> store(session, rows, some);
     try (BrokerLink link = new BrokerLink(withPassword, budget)) {
       KafkaTopic topic = KafkaTopic.describe(link, subscription, List.of());
-      TopicStart start = findStart(link, topic, store);
+      Catalog catalog = WinnowException.await(sessions.ledger().read()).catalog();
+      TopicStart known = TopicStart.of(catalog, subscription);
+      if (known != null && topic.partitions() > 0 && known.isReplacedBy(topic)) {
+        topic = topic.newest(link);
+      }
+      TopicStart start = findStart(link, topic, catalog, store);
       budget.close();
       try (GroupOffsets group = new GroupOffsets(withPassword, topic, start)) {
+        long startMillis = Objects.requireNonNullElse(subscription.startPoint().timeMillis(), 0L);
         TopicReader reader =
-            new TopicReader(link, budget, group, start.source(subscription), store, lag::set);
+            new TopicReader(
+                link, budget, group, start.source(subscription), startMillis, store, lag::set);
         long lookedMillis = host.nowMillis();
         long soundMillis = lookedMillis;
         while (stopped.getCount() > 0 && topic.partitions() > 0 && !start.isReplacedBy(topic)) {
@@ -186,8 +194,8 @@ final class Subscriber {
 
   /** Brings what the ledger knows of the topic up to date, and refuses one that cannot be read. */
   private TopicStart findStart(
-      BrokerLink link, KafkaTopic topic, Consumer<List<KafkaMessage>> store) throws IOException {
-    Catalog catalog = WinnowException.await(sessions.ledger().read()).catalog();
+      BrokerLink link, KafkaTopic topic, Catalog catalog, Consumer<List<KafkaMessage>> store)
+      throws IOException {
     TopicStart known = TopicStart.of(catalog, subscription);
     TopicStart start =
         known == null

@@ -44,10 +44,13 @@ final class TopicCheck {
     try (KafkaBudget budget = new KafkaBudget(pool);
         BrokerLink link = new BrokerLink(subscription, budget)) {
       KafkaTopic topic = KafkaTopic.describe(link, subscription, List.of());
+      if (!subscription.startPoint().isEarliest()) {
+        topic = topic.newest(link);
+      }
       if (topic.partitions() > 0) {
         topic.requireUncompacted(link);
       }
-      return TopicStart.now(link, topic, subscription.startPoint()).into(subscription);
+      return TopicStart.addTo(subscription, link, topic);
     } catch (IOException | KafkaException | IllegalStateException failure) {
       LoggerFactory.getLogger(TopicCheck.class)
           .warn("The topic of {} cannot be seen yet: {}", subscription, failure.getMessage());

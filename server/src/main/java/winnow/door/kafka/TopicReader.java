@@ -5,11 +5,13 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -37,11 +39,13 @@ final class TopicReader {
   private final KafkaBudget budget;
   private final GroupOffsets group;
   private final String source;
+  private final long startMillis;
   private final Consumer<List<KafkaMessage>> store;
   private final LongConsumer lag;
   private final List<KafkaMessage> inHand = new ArrayList<>();
   private final Map<Integer, Position> reached = new HashMap<>();
   private final Map<Integer, End> ends = new HashMap<>();
+  private final Set<Integer> epochSought = new HashSet<>();
   private Map<Integer, Position> positions = new HashMap<>();
   private long bytesInHand;
   private boolean flowing;
@@ -60,6 +64,7 @@ final class TopicReader {
    * Reads for one membership of the group.
    *
    * @param source see {@link TopicStart#source}
+   * @param startMillis at an early position, messages before this time are passed over
    * @param store returns once the messages are acknowledged
    * @param lag hears how many offsets wait in this node's partitions
    */
@@ -68,12 +73,14 @@ final class TopicReader {
       KafkaBudget budget,
       GroupOffsets group,
       String source,
+      long startMillis,
       Consumer<List<KafkaMessage>> store,
       LongConsumer lag) {
     this.link = link;
     this.budget = budget;
     this.group = group;
     this.source = source;
+    this.startMillis = startMillis;
     this.store = store;
     this.lag = lag;
   }
@@ -173,7 +180,7 @@ final class TopicReader {
     Position from = position(partition);
     Errors error = Errors.forCode(answer.errorCode());
     if (error == Errors.OFFSET_OUT_OF_RANGE) {
-      skipTo(partition, from, topic.first(link, partition));
+      leaveMissingOffset(topic, partition, from);
       return;
     }
     error.maybeThrow();
@@ -183,10 +190,21 @@ final class TopicReader {
       budget.reserve(0);
       flowing = true;
       FetchedMessages.read(answer, from.offset(), budget.maxMessageBytes(), sink(topic, partition));
-    } else if (!from.known()) {
-      Position first = topic.first(link, partition);
-      Optional<Integer> epoch = first.offset() == from.offset() ? first.epoch() : Optional.empty();
-      reached.put(partition, new Position(from.offset(), epoch, true));
+    } else if (!from.known() || (from.epoch().isEmpty() && epochSought.add(partition))) {
+      reached.put(partition, topic.at(link, partition, from.offset()).reached(from.early()));
+    }
+  }
+
+  /** The leader lacks the position's offset, or has never heard of its epoch. */
+  private void leaveMissingOffset(KafkaTopic topic, int partition, Position from)
+      throws IOException {
+    Position first = topic.first(link, partition);
+    if (first.offset() > from.offset()) {
+      skipTo(partition, from, first);
+    } else if (topic.newest(link).changes() > topic.changes()) {
+      throw new IOException("a broker with an old view of the topic has answered");
+    } else {
+      readAgain(topic, partition, from, Position.of(topic.end(link, partition).offset(), -1));
     }
   }
 
@@ -198,18 +216,44 @@ final class TopicReader {
   private void goBack(
       KafkaTopic topic, int partition, Position from, FetchResponseData.EpochEndOffset shared)
       throws IOException {
-    if (from.epoch().equals(Optional.of(shared.epoch())) && shared.endOffset() < from.offset()) {
-      skipTo(partition, from, Position.of(shared.endOffset(), shared.epoch()));
-      return;
+    Position end = Position.of(shared.endOffset(), shared.epoch());
+    if (from.epoch().equals(end.epoch()) && end.offset() < from.offset()) {
+      skipTo(partition, from, end);
+    } else {
+      readAgain(topic, partition, from, end);
     }
+  }
+
+  /**
+   * Goes back to the subscription's start, whose epoch then shows whether that is lost too.
+   *
+   * @param newer all of the leader's messages from here on were written after {@code from}
+   */
+  private void readAgain(KafkaTopic topic, int partition, Position from, Position newer)
+      throws IOException {
     Position first = topic.first(link, partition);
-    note(
-        partition,
-        from.offset(),
-        "the partition lost or replaced messages before this offset, so all that it has is read again, from offset "
-            + first.offset(),
-        backTo(first.offset(), from));
-    reached.put(partition, first);
+    Position to = group.start(partition);
+    if (to.epoch().isEmpty() || to.isAt(from)) {
+      to = newer.offset() <= to.offset() ? newer : topic.at(link, partition, to.offset());
+    }
+    to = to.offset() <= first.offset() ? first : to;
+    // No message can be lost before offset 0.
+    if (from.offset() > 0) {
+      note(
+          partition,
+          from.offset(),
+          "the partition lost or replaced messages before this offset, so it is read again from offset "
+              + to.offset(),
+          backTo(to.offset(), from));
+    }
+    jump(partition, from, to);
+  }
+
+  private void jump(int partition, Position from, Position to) {
+    Position start = group.start(partition);
+    reached.put(
+        partition, to.reached(to.offset() <= start.offset() ? start.early() : from.early()));
+    epochSought.remove(partition);
   }
 
   private void skipTo(int partition, Position from, Position to) {
@@ -230,7 +274,7 @@ final class TopicReader {
               + " on, so it is read again from there",
           backTo(offset, from));
     }
-    reached.put(partition, to);
+    jump(partition, from, to);
   }
 
   private static String backTo(long offset, Position from) {
@@ -259,9 +303,14 @@ final class TopicReader {
 
   private FetchedMessages.Sink sink(KafkaTopic topic, int partition) {
     return new FetchedMessages.Sink() {
+      private boolean early = position(partition).early();
+
       @Override
       public void accept(KafkaMessage message) {
-        hold(message);
+        early = early && message.timeMillis() < startMillis;
+        if (!early) {
+          hold(message);
+        }
       }
 
       @Override
@@ -272,7 +321,7 @@ final class TopicReader {
 
       @Override
       public void reached(long offset, int leaderEpoch) {
-        reached.put(partition, Position.of(offset, leaderEpoch));
+        reached.put(partition, Position.of(offset, leaderEpoch).reached(early));
         if (bytesInHand >= budget.deliveryBytes()) {
           flush();
         }

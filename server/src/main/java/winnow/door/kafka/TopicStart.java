@@ -1,5 +1,8 @@
 package winnow.door.kafka;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -8,11 +11,13 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Premise;
+import winnow.door.kafka.GroupOffsets.Position;
 import winnow.door.session.definition.StartPoint;
 import winnow.door.session.definition.Subscription;
 
@@ -29,10 +34,38 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
   static final String PREFIX = "kafka-start/";
 
   private static final String OPTION = "start";
+
+  /** The leader epochs that go with the offsets of {@link #OPTION}, parted by commas. */
+  private static final String EPOCHS_OPTION = "start_epochs";
+
   private static final Envelope<TopicStart> FORMAT =
       new Envelope<>("topic start", 1, TopicStart.class);
 
   static TopicStart now(BrokerLink link, KafkaTopic topic, StartPoint start) throws IOException {
+    return at(topic, positions(link, topic, start));
+  }
+
+  /** A new subscription with its start, as the topic is now. */
+  static Subscription addTo(Subscription subscription, BrokerLink link, KafkaTopic topic)
+      throws IOException {
+    List<Position> positions = positions(link, topic, subscription.startPoint());
+    Subscription started = subscription.with(OPTION, at(topic, positions).text());
+    return ClusterLevel.current() > ClusterLevel.FIRST
+        ? started.with(
+            EPOCHS_OPTION,
+            positions.stream().map(at -> at.epoch().orElse(-1).toString()).collect(joining(",")))
+        : started;
+  }
+
+  private static TopicStart at(KafkaTopic topic, List<Position> positions) {
+    return new TopicStart(
+        positions.isEmpty() ? "" : topic.id().toString(),
+        0,
+        positions.stream().map(Position::offset).toList());
+  }
+
+  private static List<Position> positions(BrokerLink link, KafkaTopic topic, StartPoint start)
+      throws IOException {
     for (int named : start.offsets().keySet()) {
       if (Math.max(0, named) >= topic.partitions()) {
         throw new WinnowException(
@@ -41,11 +74,11 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
                 .formatted(Math.max(0, named), topic.name()));
       }
     }
-    List<Long> offsets = new ArrayList<>();
+    List<Position> positions = new ArrayList<>();
     for (int partition = 0; partition < topic.partitions(); partition++) {
-      offsets.add(topic.startOffset(link, partition, start));
+      positions.add(topic.start(link, partition, start));
     }
-    return new TopicStart(offsets.isEmpty() ? "" : topic.id().toString(), 0, offsets);
+    return positions;
   }
 
   /** Null if no broker has answered for this subscription yet. */
@@ -59,10 +92,6 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
 
   static boolean isIn(Subscription subscription) {
     return subscription.options().containsKey(OPTION);
-  }
-
-  Subscription into(Subscription subscription) {
-    return subscription.with(OPTION, text());
   }
 
   /** Stores it, unless another node has stored a different one since this catalog. */
@@ -96,8 +125,18 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
         : new TopicStart(topic.id().toString(), generation, offsets);
   }
 
-  long offset(int partition) {
-    return partition < offsets.size() ? offsets.get(partition) : 0;
+  /** Where a partition is read from while the group has no commit for it. */
+  Position position(Subscription subscription, int partition) {
+    List<String> epochs =
+        Splitter.on(',').omitEmptyStrings().splitToList(subscription.option(EPOCHS_OPTION, ""));
+    Position start =
+        partition < offsets.size()
+            ? Position.of(
+                offsets.get(partition),
+                epochs.isEmpty() ? -1 : Integer.parseInt(epochs.get(partition)))
+            : Position.of(0, -1);
+    return new Position(
+        start.offset(), start.epoch(), false, subscription.startPoint().timeMillis() != null);
   }
 
   private String text() {

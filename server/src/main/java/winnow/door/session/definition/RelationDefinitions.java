@@ -253,6 +253,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
           TableOptionRules.stored(
               table, edit.catalog().closedOf(table.id()), alter.set(), alter.reset());
       edit.add(new RelationCommand.SetOptions(table.id(), set, alter.reset()), table.name(), null);
+      RejectionTables.requireOpen(edit, table.name());
     }
     return "ALTER TABLE";
   }
@@ -269,6 +270,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
     edit.relyOnRelation(close.table());
     if (exists(close.table(), RelationKind.TABLE, close.ifExists())) {
       new PeriodClosing(node, edit).run(table(close.table()), close.column(), close.before());
+      RejectionTables.requireOpen(edit, close.table());
     }
     return "ALTER TABLE";
   }

@@ -222,10 +222,11 @@ public record Subscription(
 
   /**
    * A session for its messages, which stores nothing once it is dropped or altered. Until then its
-   * tables keep their names, so the rows reach no others.
+   * tables keep their names, so the rows reach no others. A delivery with too many rows to show at
+   * once is stored whole, and shows in parts.
    */
   public Session open(Sessions node) {
-    return open(node, Map.of("timezone", zone));
+    return open(node, Map.of("timezone", zone, "winnow.atomic", "off"));
   }
 
   /** As {@link #open(Sessions)}, with other settings. */

@@ -7,6 +7,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.SubscriptionCommand;
 import winnow.cluster.ledger.catalog.StoredSubscription;
@@ -54,7 +55,9 @@ record SubscriptionDefinitions(
             new Subscription.Admit(
                 Subscription.of(create, id, group, target, session.variables())));
     provideRejectedTable(subscription);
-    edit.add(subscription.store());
+    RejectionTables.requireOpen(edit.catalog(), subscription, subscription.rejectedTable());
+    LedgerState newest = WinnowException.await(node.ledger().read());
+    edit.add(RejectionTables.startingAfter(newest, subscription).store());
     return "CREATE SUBSCRIPTION";
   }
 
@@ -80,6 +83,7 @@ record SubscriptionDefinitions(
     provideRejectedTable(subscription);
     Statement.CreateTable retried = definition(subscription.retriedTable(), RETRIED);
     provide(retried, retried.fields().size());
+    RejectionTables.requireOpen(edit.catalog(), subscription, subscription.retriedTable());
     return store(subscription.withRetry(node.host().wallMillis() * 1000));
   }
 
