@@ -1,0 +1,13 @@
+# RETRY REJECTED went by the rows of an earlier subscription
+
+**Found by** the feeds tester (a model).
+
+**How it showed.** After a subscription was made again under its name, a retry took none of its five messages. Another stored a message from before its start.
+
+**Cause.** `NAME_rejected` and `NAME_retried` outlive a subscription, and the retry read all their rows for the topic.
+
+**Fix.** A subscription keeps the sequence number at which it was made, and counts only later rows. For a message that both rejected, that is its excluded row. A further column would not fit the tables' keys.
+
+**Test.** `OffsetAccountingTest.aRetryTakesAllOfItsOwnMessagesAndNoneOfAnEarlierSubscription`.
+
+**Cost.** A retry reads and hashes the rejected messages twice. A subscription from before the upgrade was finalized has no such number, and still counts all rows.

@@ -1,0 +1,14 @@
+# A lost tail went unnoticed before a subscription had read a message
+
+**Found by** the feeds tester (a model).
+
+**How it showed.** A subscription started at offset 100. The partition was cut to 50 and grew to 130. Fifty new messages were neither stored nor named.
+
+**Cause.** The start had no leader epoch, and a broker needs one to report that its log differs.
+
+**Fix.** CREATE SUBSCRIPTION keeps the epoch of the message before each start. The leader's own epoch would report a false loss after a clean election, if it got no message.
+A subscription from before the upgrade was finalized gets its epoch at its first fetch.
+
+**Test.** `OffsetAccountingTest.aTailThatIsLostBeforeTheFirstMessageIsNoticed`.
+
+**Cost.** About two more requests for each partition when a start is sought.
