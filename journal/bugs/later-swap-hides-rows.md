@@ -14,6 +14,7 @@ catalog properties, which 0.6.0 stores and ignores, so the fix holds before an u
 - A link as a step of every commit would make each `INSERT ... SELECT` a change of the catalog: slower, and limited to 1,000,000 rows. Without other changes, it has an entry of its own.
 - Storing it ahead of a transaction with changes left it behind when that failed, and the retry was refused.
 - Taking the last copy's watermark would pass a copy that is made venue by venue while feeds run.
+- Counting any query that filters only by `_seq` passed `_seq > n`, a limit and a join, as the tester of the fix (a model) found. `TableTail` now admits one shape. A catch-up also hid a column that the source had gained.
 
 **Tests.** `SwappedCopyTest`, from `aLaterTransactionSwapsACopyInOnlyOnceItHasCaughtUp` on.
 

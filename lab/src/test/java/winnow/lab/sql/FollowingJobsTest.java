@@ -69,6 +69,18 @@ class FollowingJobsTest {
     assertThat(rows(job, "SELECT id FROM t WHERE _seq >= " + position)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE OR REPLACE VIEW v", "DROP VIEW v; CREATE VIEW v"})
+  void soIsOneFromBeforeAViewGotAnotherQuery(String replacement) throws SQLException {
+    execute(admin, "CREATE VIEW v AS SELECT id, _seq AS seq FROM t");
+    assertThat(rows(job, "SELECT id FROM v WHERE seq >= 1")).containsExactly("2");
+
+    execute(admin, COPY + replacement + " AS SELECT id, _seq AS seq FROM next");
+
+    refused("22023", job, "SELECT id FROM v WHERE seq >= " + position);
+    assertThat(rows(job, "SELECT id FROM v WHERE seq >= watermark()")).isEmpty();
+  }
+
   @Test
   void aNameThatNeverMeantAnotherTableVoidsNoPosition() throws SQLException {
     execute(admin, COPY + "ALTER TABLE t RENAME TO u; COMMIT; INSERT INTO u VALUES (3)");

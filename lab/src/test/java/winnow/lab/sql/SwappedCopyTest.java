@@ -7,6 +7,7 @@ import static winnow.lab.cluster.Sql.number;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -190,6 +191,33 @@ class SwappedCopyTest {
     assertThat(count()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE _seq > #",
+        "WHERE _seq < #",
+        "WHERE _seq >= # AND _seq < # + 1",
+        "WHERE _seq >= # LIMIT 1",
+        "JOIN (VALUES (2)) few (id) USING (id) WHERE _seq >= #"
+      })
+  void aQueryThatMayMissRowsIsNoCatchingUp(String part) throws SQLException {
+    long copied = number(admin, "SELECT watermark()");
+    run(admin, "SET winnow.as_of = " + copied);
+    run(feed, "INSERT INTO t@ VALUES (2), (3)");
+    run(admin, COPY + "TABLE t@; RESET winnow.as_of");
+
+    run(admin, "INSERT INTO next@ SELECT id FROM t@ " + part.replace("#", "" + copied));
+    Refusal.refused("55000", () -> run(admin, SWAP));
+
+    String whole = "INSERT INTO next@ SELECT id FROM t@ WHERE _seq >= ?";
+    try (PreparedStatement catchUp = admin.prepareStatement(whole.replace("@", suffix))) {
+      catchUp.setLong(1, copied);
+      catchUp.execute();
+    }
+    run(admin, SWAP);
+    assertThat(count()).isEqualTo(3);
+  }
+
   @Test
   void aCopyDoesNotTakeTheNameThatItsSourceHasLeft() throws SQLException {
     run(admin, "INSERT INTO spare@ TABLE v@");
@@ -216,6 +244,8 @@ class SwappedCopyTest {
   void aCopyThatLacksKeysOrColumnsIsSwappedInOnlyOnPurpose(String change) throws SQLException {
     run(admin, COPY + "TABLE t@");
     run(admin, "ALTER TABLE t@ " + change.formatted(number(admin, "SELECT watermark()")));
+    Refusal.refused("55000", () -> run(admin, SWAP));
+    run(admin, "INSERT INTO next@ SELECT id FROM t@");
     Refusal.refused("55000", () -> run(admin, SWAP));
 
     run(admin, "SET winnow.check_copies = off" + SWAP);

@@ -28,6 +28,7 @@ import winnow.door.session.role.Access;
 import winnow.door.session.role.Privilege;
 import winnow.door.session.transaction.Transaction;
 import winnow.query.engine.QueryEngine;
+import winnow.query.engine.TableTail;
 
 /** A session's planned query. */
 public final class SessionQuery {
@@ -43,6 +44,9 @@ public final class SessionQuery {
   private Set<Integer> keys = Set.of();
   private Set<Integer> plannedKeys = keys;
   private long readAt;
+
+  /** From which number on its last run gave all rows of its table. */
+  private long wholeFrom;
 
   public SessionQuery(Sessions node, Session session, String sql, List<@Nullable Type> declared) {
     this.node = node;
@@ -192,11 +196,14 @@ public final class SessionQuery {
     boolean outsider =
         !plan.reached().stream()
             .allMatch(name -> access.has(state.catalog(), Privilege.SELECT, name));
+    Batch values = read(arguments, variables.zone());
+    TableTail tail = plan.tail();
+    wholeFrom = tail == null ? Long.MAX_VALUE : tail.firstSeq(values);
     Batches rows =
         node.engine()
             .execute(
                 outsider ? node.engine().forOutsider(state.catalog(), plan) : plan,
-                read(arguments, variables.zone()),
+                values,
                 new QueryEngine.Context(
                     state,
                     watermark,
@@ -240,7 +247,7 @@ public final class SessionQuery {
 
   /** Says that the rows of its last run have gone into this table. */
   public void noteCopiedTo(Table table) {
-    session.transaction().noteCopy(table, plan, readAt);
+    session.transaction().noteCopy(table, plan.tables(), wholeFrom, readAt);
   }
 
   /** Whether it reads a table to which the transaction has added rows. */

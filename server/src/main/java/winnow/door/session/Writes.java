@@ -57,19 +57,14 @@ final class Writes {
 
   Prepared prepare(Statement.Insert insert, List<@Nullable Type> declared) {
     if (insert.values()) {
-      ValuesInsert[] values = {new ValuesInsert(node, session, insert, declared)};
-      List<Type> described = values[0].parameters();
+      PreparedValues values = new PreparedValues(node, session, insert, declared);
       return new Prepared(
           insert,
-          described,
+          values.parameters(),
           null,
           arguments -> {
             session.requireFeed(insert.table());
-            if (!values[0].isFor(session.table(insert.table()))) {
-              values[0] = new ValuesInsert(node, session, insert, declared);
-            }
-            requireEncodedAs(values[0].parameters(), described, arguments);
-            long rows = values[0].run(arguments);
+            long rows = values.typedFor(arguments).run(arguments);
             session.transaction().noteStored();
             return inserted(rows);
           });
@@ -83,20 +78,6 @@ final class Writes {
           session.requireFeed(insert.table());
           return inserted(insertSelected(insert, query, arguments));
         });
-  }
-
-  /** A text is read by today's type, but a binary value was made to fit the described one. */
-  private static void requireEncodedAs(
-      List<Type> types, List<Type> described, List<Argument> arguments) {
-    for (int at = 0; at < Math.min(types.size(), arguments.size()); at++) {
-      if (arguments.get(at).binary() && types.get(at).kind() != described.get(at).kind()) {
-        throw new WinnowException(
-            SqlState.NOT_SUPPORTED,
-            "parameter $%d is of type %s now, since its table has changed"
-                .formatted(at + 1, types.get(at)),
-            "Prepare the statement again.");
-      }
-    }
   }
 
   private static Result inserted(long rows) {

@@ -41,17 +41,6 @@ final class Plans {
     return scans(plan).map(scan -> scan.table().id()).collect(Collectors.toUnmodifiableSet());
   }
 
-  /** See {@link QueryEngine.Prepared#unfilteredTables}. */
-  static Set<Long> unfilteredTables(Plan plan) {
-    return scans(plan)
-        .filter(
-            scan ->
-                scan.filter().columns().stream()
-                    .allMatch(at -> scan.columns().get(at) == Plan.Scan.SEQ))
-        .map(scan -> scan.table().id())
-        .collect(Collectors.toUnmodifiableSet());
-  }
-
   static boolean calls(Plan plan, String function) {
     return calls(plan, Set.of(function));
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -47,6 +48,7 @@ final class Query {
   private final List<Batches> inputs = new ArrayList<>();
 
   private final UnreadRows unread;
+  private Set<String> relations = Set.of();
   private boolean analyzed;
 
   /** The read whose batches are the result, if no operator holds or multiplies them on the way. */
@@ -114,6 +116,15 @@ final class Query {
   /** Has the holders count all that EXPLAIN ANALYZE shows. */
   void analyze() {
     analyzed = true;
+  }
+
+  /** Says which tables and views the statement reads, also through views. */
+  void setRelations(Set<String> names) {
+    relations = names;
+  }
+
+  Set<String> relations() {
+    return relations;
   }
 
   boolean usesCache() {

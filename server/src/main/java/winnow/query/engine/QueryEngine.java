@@ -71,9 +71,9 @@ public interface QueryEngine {
     /** The ids of the tables that it scans. */
     Set<Long> tables();
 
-    /** Those among them that it scans with no condition, or with one only on {@code _seq}. */
-    default Set<Long> unfilteredTables() {
-      return tables();
+    /** Null unless it gives all of one table's rows from some number on. */
+    default @Nullable TableTail tail() {
+      return null;
     }
 
     /** The tables and views that its user must have the right to read. */

@@ -1,10 +1,13 @@
 package winnow.query.engine;
 
+import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.View;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.plan.Plan;
@@ -36,7 +39,7 @@ record VoidPositions(Query query, Plan.Scan scan) {
     } else if (firstSeq < replacedAt()) {
       return refusal(
           firstSeq,
-          "but \"%s\" stood for another table until %d"
+          "but \"%s\", or a view of it, took the place of another at %d"
               .formatted(scan.table().name(), replacedAt()),
           "must start again from 0");
     }
@@ -58,11 +61,24 @@ record VoidPositions(Query query, Plan.Scan scan) {
             .formatted(remedy, QueryEngine.CHECK_POSITIONS));
   }
 
-  /** At a watermark before the table had its name, the read has found it by another. */
+  /** When the table, or a view on the way to it, took its name or got its query. */
   private long replacedAt() {
-    long replacedAt = PastNames.replacedAt(catalog(), scan.table());
-    return PastNames.namedSince(catalog(), scan.table().name()) <= query.watermark()
-        ? replacedAt
+    long replacedAt = replacedAt(scan.table().id(), scan.table().name());
+    for (String name : query.relations()) {
+      View view = catalog().views().get(name);
+      if (view != null
+          && Relations.reached(catalog(), view.sources()).contains(scan.table().id())) {
+        long changedAt = catalog().objects().past().of(view.id()).firstWatermark();
+        replacedAt = Longs.max(replacedAt, changedAt, replacedAt(view.id(), name));
+      }
+    }
+    return replacedAt;
+  }
+
+  /** At a watermark before it had its name, the read has found it by another. */
+  private long replacedAt(long id, String name) {
+    return PastNames.namedSince(catalog(), name) <= query.watermark()
+        ? PastNames.replacedAt(catalog(), id, name)
         : 0;
   }
 

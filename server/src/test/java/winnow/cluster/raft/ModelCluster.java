@@ -176,6 +176,12 @@ final class ModelCluster implements Cloneable {
     return steps;
   }
 
+  ModelCluster withFirstMachineOf(ModelCluster earlier) {
+    machines = new ArrayList<>(machines);
+    machines.set(0, earlier.machines.getFirst());
+    return this;
+  }
+
   String describe(Step step) {
     String deed = step.deed().name().toLowerCase(Locale.ROOT).replace('_', ' ');
     String other = step.other() == step.doer() ? "" : " " + machines.get(step.other()).name;

@@ -78,7 +78,18 @@ final class ModelSearch {
 
   /** The breach that the history ends in, or its first step that cannot be taken. */
   static Optional<String> replay(Scenario scenario, String history) {
-    Visit now = new Visit(new ModelCluster(scenario), null);
+    return replay(new ModelCluster(scenario), history);
+  }
+
+  /** The same after an opening that the first machine forgets, while its process goes on. */
+  static Optional<String> replayAfterResume(Scenario scenario, String forgotten, String history) {
+    return replay(
+        open(scenario, forgotten).cluster().withFirstMachineOf(new ModelCluster(scenario)),
+        history);
+  }
+
+  private static Optional<String> replay(ModelCluster start, String history) {
+    Visit now = new Visit(start, null);
     for (String told : STEPS.split(history)) {
       Optional<Step> step = now.find(told);
       if (step.isEmpty()) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.cluster.raft.LogStatus.Trust;
 import winnow.cluster.raft.ModelCluster.Flaw;
 import winnow.cluster.raft.ModelCluster.Scenario;
@@ -221,6 +222,14 @@ class SurveyHistoriesTest {
           .contains("two entries are committed at one index");
       assertThat(ModelSearch.replay(sound, "1 dies;" + restart))
           .contains("impossible: 1 trusts its note");
+    }
+
+    @Test
+    void aMachineThatWasSavedWhileItsVoterRanLosesNoEntry() {
+      String commit = "2 stands; 2 gets the vote of 1; 2 wins; 2 appends to 1";
+      String rival = "3 adds an entry; 3 appends to 1";
+      Optional<String> breach = ModelSearch.replayAfterResume(anythingAmong(THREE), commit, rival);
+      KnownBug.shows("two entries are committed at one index", () -> assertThat(breach).isEmpty());
     }
 
     @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
@@ -293,6 +294,14 @@ class MessageFormatsTest {
             .toArray(byte[][]::new);
     expect(read("", "", messages), expected);
     assertThat(read("decimal_strings:true", "", messages[0])).startsWith("1,");
+  }
+
+  @Test
+  void base64IsNotTakenForDigitsAfterAnotherSendersDigits() {
+    byte[] digits = "{\"trade_id\":1,\"amount\":\"12.5\"}".getBytes(UTF_8);
+    byte[] base64 = "{\"trade_id\":2,\"amount\":\"2093\"}".getBytes(UTF_8);
+    String rows = read("", "", digits, base64);
+    KnownBug.shows("not to contain", () -> assertThat(rows).doesNotContain("2,2093.00"));
   }
 
   @Test

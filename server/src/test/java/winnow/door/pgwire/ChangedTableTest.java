@@ -60,7 +60,17 @@ class ChangedTableTest {
 
     assertThat(insert(NONE, "007".getBytes(UTF_8))).isEqualTo("2CZ");
     assertThat(node.rows()).containsExactly("007");
-    assertThat(insert(ONE, Longs.toByteArray(7))).isEqualTo("2E(0A000)Z");
+    assertThat(insert(ONE, Longs.toByteArray(7))).isEqualTo("2CZ");
+    assertThat(node.rows()).containsExactly("007", "7");
+  }
+
+  @Test
+  void aBinaryValueThatTheClientMayHaveCutShortIsRefused() throws Exception {
+    run(admin, "DROP TABLE t; CREATE TABLE t (at date PRIMARY KEY)");
+    answerTo(message('P', "s", "INSERT INTO t VALUES ($1)", NONE), message('S'));
+    run(admin, "DROP TABLE t; CREATE TABLE t (at timestamp PRIMARY KEY)");
+
+    assertThat(insert(ONE, new byte[Integer.BYTES])).isEqualTo("2E(0A000)Z");
   }
 
   @Test

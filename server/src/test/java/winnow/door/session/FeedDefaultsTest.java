@@ -1,17 +1,28 @@
 package winnow.door.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import winnow.KnownBug;
+import winnow.base.row.Field;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.door.copy.Target;
+import winnow.door.message.FieldNode;
+import winnow.door.message.FieldRows;
+import winnow.door.message.JsonFields;
 import winnow.door.message.Mapping;
 import winnow.door.session.definition.Subscription;
 
@@ -37,6 +48,23 @@ class FeedDefaultsTest {
           .hasMessageContaining("adbc_ingest cannot fill");
       assertThat(copy(db, "\"public\" . \"t\" (\"k\")", "0001" + key)).isOne();
       assertThat(copy(db, "\"public\".\"t\" (\"k\", \"n\")", withAmount)).isOne();
+    }
+  }
+
+  @Test
+  void anUpgradedSubscriptionDoubtsARenamedField() {
+    Map<String, String> stored = Map.of("map", "id = ref", "round", "false");
+    var fields = Stream.of("id", "amount").map(name -> new Field(name, Type.INT8, false)).toList();
+    Target target = new Target("COPY", new Table(1, "t", fields, List.of(0)), List.of());
+    var old = new Subscription(1, "s", "g", "b:1", "t", "t", target.names(), "UTC", stored);
+    FieldNode root = FieldNode.root(old.mapping(), target.table());
+    var message = new ByteArrayInputStream("{\"ref\":1,\"amt\":5}".getBytes(UTF_8));
+
+    try (FieldRows rows =
+        new FieldRows(JsonFields.of(message, root, false), root, target, ZoneOffset.UTC)) {
+      KnownBug.shows(
+          "Expecting code to raise a throwable",
+          () -> assertThatThrownBy(rows::next).hasMessageContaining("gets no value"));
     }
   }
 

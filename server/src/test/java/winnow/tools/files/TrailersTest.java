@@ -273,6 +273,15 @@ class TrailersTest {
   }
 
   @Test
+  void aBalanceUnderAKeyLikeTheRowsIsNotStored() throws Exception {
+    Path file = write("id,amount~B1,70~B2,5~B3,1075");
+    assertThat(DryRuns.summary(TRADES, "--skip-footer=1", file)).contains("2 rows");
+    KnownBug.shows(
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(() -> DryRuns.summary(TRADES, "", file)).isNotNull());
+  }
+
+  @Test
   void aRowThatBalancesTheFirstTenLoads() throws Exception {
     Path file =
         withAmounts(

@@ -62,13 +62,13 @@ public record PastNames(Catalog catalog, PastNames.Moment moment) {
         : all.getLast().isOpen() ? all.getLast().from() : all.getLast().until();
   }
 
-  /** The first watermark at which a table's name meant nothing else, or 0 if it never has. */
-  public static long replacedAt(Catalog catalog, Table table) {
+  /** The first watermark at which a relation's name meant nothing else, or 0 if it never has. */
+  public static long replacedAt(Catalog catalog, long id, String name) {
     CatalogPast past = catalog.objects().past();
-    List<Meaning> others = new ArrayList<>(past.names().from(table.name(), 0));
-    others.removeIf(meaning -> meaning.isOpen() || meaning.target() == table.id());
+    List<Meaning> others = new ArrayList<>(past.names().from(name, 0));
+    others.removeIf(meaning -> meaning.isOpen() || meaning.target() == id);
     // A table that was made with rows has a meaning before it that only keeps readers out.
-    if (!others.isEmpty() && others.getLast().until() == past.of(table.id()).firstWatermark()) {
+    if (!others.isEmpty() && others.getLast().until() == past.of(id).firstWatermark()) {
       others.removeLast();
     }
     return others.isEmpty() ? 0 : others.getLast().until();

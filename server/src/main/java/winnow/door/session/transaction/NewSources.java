@@ -4,12 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.pcollections.TreePMap;
+import winnow.base.row.Table;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.TableSources.Link;
-import winnow.query.engine.QueryEngine;
 
 /**
  * What a transaction adds to the {@link TableSources}.
@@ -21,12 +22,20 @@ record NewSources(TreePMap<String, Link> links) {
 
   /**
    * After a query's rows have gone into a table. The first such query of a source sets the copy's
-   * watermark. A later one raises it only if it can have had all rows that came between: the second
-   * half of a copy by venue does not make up for what has reached the first.
+   * watermark. A later one raises it only if it has all rows that came between: the second half of
+   * a copy by venue does not make up for what has reached the first.
+   *
+   * @param wholeFrom from which number on the query gave all rows of its only source
    */
-  NewSources afterCopy(long copy, QueryEngine.Prepared query, long watermark, Catalog catalog) {
+  NewSources afterCopy(
+      Table target, Set<Long> sources, long wholeFrom, long watermark, Catalog catalog) {
+    long copy = target.id();
+    boolean catchesUp =
+        over(TableSources.of(catalog, copy)).stream()
+            .filter(old -> old.copy() == copy && sources.contains(old.source()))
+            .anyMatch(old -> wholeFrom <= old.watermark() && hasLaterColumns(target, old, catalog));
     Map<String, Link> made = new HashMap<>();
-    for (long read : query.tables()) {
+    for (long read : sources) {
       List<Link> reached = new ArrayList<>(List.of(new Link(copy, read, watermark)));
       for (Link earlier : over(TableSources.of(catalog, read))) {
         if (earlier.copy() == read && read != copy) {
@@ -35,7 +44,7 @@ record NewSources(TreePMap<String, Link> links) {
       }
       for (Link link : reached) {
         boolean isFirst = !links.containsKey(link.name()) && !link.isKnownTo(catalog);
-        if (link.source() != copy && (isFirst || query.unfilteredTables().contains(read))) {
+        if (link.source() != copy && (isFirst || catchesUp)) {
           made.merge(link.name(), link, NewSources::later);
         }
       }
@@ -64,6 +73,14 @@ record NewSources(TreePMap<String, Link> links) {
                     .anyMatch(
                         old -> old.source() == link.source() && old.watermark() < link.watermark()))
         .toList();
+  }
+
+  /** A raised link no longer tells of the columns that its source has gained since. */
+  private static boolean hasLaterColumns(Table copy, Link link, Catalog catalog) {
+    Table source = catalog.table(link.source());
+    return source == null
+        || !catalog.objects().past().of(source.id()).columns().hasGivenAnyAfter(link.watermark())
+        || source.fields().stream().allMatch(field -> copy.indexOf(field.name()) >= 0);
   }
 
   private static Link later(Link one, Link other) {
