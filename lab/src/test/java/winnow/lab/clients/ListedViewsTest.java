@@ -11,9 +11,11 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.node.EmbeddedNode;
 
 class ListedViewsTest {
@@ -72,6 +74,19 @@ class ListedViewsTest {
       }
 
       assertAll(IntStream.range(0, queries.size()).mapToObj(i -> () -> compare(sql, "v" + i)));
+    }
+  }
+
+  @Test
+  void aListedQueryThatCountsTheRowsOfAChangedTableRuns(@TempDir Path dir) throws Exception {
+    try (EmbeddedNode node = EmbeddedNode.start(dir);
+        Connection sql = node.connect(0)) {
+      execute(
+          sql, "CREATE TABLE t (id int PRIMARY KEY); CREATE VIEW v AS SELECT count(t.*) FROM t");
+      compare(sql, "v");
+      execute(sql, "ALTER TABLE t RENAME id TO trade");
+
+      KnownBug.shows("not supported", () -> compare(sql, "v"));
     }
   }
 

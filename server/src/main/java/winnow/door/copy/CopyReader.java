@@ -157,21 +157,26 @@ public final class CopyReader implements Batches {
       start = mark;
     }
     RowScanner scanner = new RowScanner(options);
-    LineSplitter lines = new LineSplitter(options, scanner, target, 1);
+    LineSplitter lines = new LineSplitter(options, scanner, target, 1, null);
     if (options.header() == CopyOptions.Header.NONE || start == end) {
       return lines;
     }
-    List<String> names = new ArrayList<>();
-    int next;
-    while ((next = lines.header(buffer, start, end, last, names)) < 0) {
+    while (!scanner.scan(buffer, start, end, last)) {
       fill(1);
     }
-    start = next;
+    HeaderLine header = new HeaderLine(scanner, buffer);
+    List<String> names = new ArrayList<>();
+    start = lines.header(buffer, start, names);
     if (options.header() == CopyOptions.Header.NAMES) {
       Table table = target.table();
       requirePlainNames(names, table);
       target = target.withColumns(names.stream().map(n -> columnFor(table, n)).toList());
-      return new LineSplitter(options, scanner, target, lines.line());
+      return new LineSplitter(
+          options,
+          scanner,
+          target,
+          lines.line(),
+          options.quoting() == CopyOptions.Quoting.ANYWHERE ? null : header);
     }
     if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {
       String message = "the header line names " + names + ", expected " + target.names();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
@@ -42,10 +43,19 @@ final class LineSplitter implements RowSplitter {
    */
   private final boolean mayBeJoined;
 
+  /** The header, if no row may look like it. */
+  private final @Nullable HeaderLine notAgain;
+
   private long line;
   private boolean ended;
 
-  LineSplitter(CopyOptions options, RowScanner scanner, Target target, long firstLine) {
+  LineSplitter(
+      CopyOptions options,
+      RowScanner scanner,
+      Target target,
+      long firstLine,
+      @Nullable HeaderLine notAgain) {
+    this.notAgain = notAgain;
     this.scanner = scanner;
     quoting = options.quoting();
     columns = target.names();
@@ -61,6 +71,7 @@ final class LineSplitter implements RowSplitter {
     slow =
         quoting == Quoting.UNSTATED
             || quoting == Quoting.NOWHERE
+            || notAgain != null
             || !options.forceNull().isEmpty()
             || !options.forceNotNull().isEmpty();
     hasHeader = options.header() != CopyOptions.Header.NONE;
@@ -112,15 +123,8 @@ final class LineSplitter implements RowSplitter {
     return at;
   }
 
-  /**
-   * Decodes a line with any number of values into {@code names}.
-   *
-   * @return where the next line begins, or a negative number if this one is not whole yet
-   */
-  int header(byte[] bytes, int from, int to, boolean last, List<String> names) {
-    if (!scanner.scan(bytes, from, to, last)) {
-      return INCOMPLETE;
-    }
+  /** Decodes the line that was just scanned into {@code names}, and says where the next begins. */
+  int header(byte[] bytes, int from, List<String> names) {
     Texts.countCharacters(bytes, from, scanner.end());
     for (int value = 0; value < Math.min(scanner.values(), RowScanner.MAX_VALUES); value++) {
       scanner.decode(bytes, value);
@@ -300,6 +304,9 @@ final class LineSplitter implements RowSplitter {
       throw malformed(bytes, from, scanner.end());
     }
     scanner.requireClearNulls(bytes);
+    if (notAgain != null) {
+      notAgain.refuseRepeat(scanner, bytes);
+    }
     for (KeyColumn key : keys) {
       int quotes = scanner.isQuoted(key.place) ? 1 : 0;
       key.check.require(

@@ -77,6 +77,19 @@ class HttpTest {
   }
 
   @Test
+  void refusesTheHeaderOfAJoinedFile() throws Exception {
+    post("/query", "CREATE TABLE deals (id text PRIMARY KEY, buyer text, seller text)");
+    String first = "id,buyer,seller\nT1,ann,bob\n";
+    for (String second : List.of("id,buyer,seller", "id,seller,buyer", "seller,buyer,id\r")) {
+      assertThat(post("/tables/deals/rows", first + second + "\nT2,bob,ann\n", TYPE, "text/csv"))
+          .contains("header of another file", "line 3");
+    }
+    assertThat(node.rows()).isEmpty();
+    assertThat(post("/tables/deals/rows", first + "\"id\",buyer,seller\n", TYPE, "text/csv"))
+        .startsWith("200");
+  }
+
+  @Test
   void storesJsonAndCsvByColumnName() throws Exception {
     String lines =
         "{\"n\":123456789012345678.91,\"k\":1}\n{\"K\":\"2\",\"s\":\"é\\\"\",\"n\":null}";
