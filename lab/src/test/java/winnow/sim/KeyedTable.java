@@ -46,6 +46,10 @@ final class KeyedTable {
     return world.nodes().get(position);
   }
 
+  Services services(SimNode node) {
+    return services.get(node.host());
+  }
+
   /** Stores keys {@code [from, to)} with one value, and waits for their verdicts. */
   void write(long from, long to, long value) {
     long[] keys = LongStream.range(from, to).toArray();

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,11 +133,12 @@ final class Admission {
 
   /** Takes a table's waiting statements out of the queue. */
   List<PendingWrite> withdraw(long table) {
+    return withdraw(write -> write.parts().stream().anyMatch(part -> part.table() == table));
+  }
+
+  List<PendingWrite> withdraw(Predicate<PendingWrite> picked) {
     List<PendingWrite> withdrawn = new ArrayList<>();
-    queue.removeIf(
-        waiting ->
-            waiting.write.parts().stream().anyMatch(part -> part.table() == table)
-                && withdrawn.add(waiting.write));
+    queue.removeIf(waiting -> picked.test(waiting.write) && withdrawn.add(waiting.write));
     withdrawn.forEach(statement -> waitingCost -= statement.cost());
     return withdrawn;
   }

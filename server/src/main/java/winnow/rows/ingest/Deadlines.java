@@ -34,7 +34,7 @@ final class Deadlines {
     ledMillis = movedMillis;
   }
 
-  /** Called often while writes wait. */
+  /** Called every second, and more often while writes wait. */
   void observe() {
     Order latest = ledger.state().order();
     if (latest.numbered() != order.numbered() || latest.watermark() != order.watermark()) {
@@ -62,6 +62,16 @@ final class Deadlines {
     if (now - sentMillis >= timeoutMillis / 2) {
       backlogMovedMillis = now;
     }
+  }
+
+  /** Whether what has waited since then, in whichever queue, has had no leader for too long. */
+  boolean hasLackedLeader(long sinceMillis) {
+    return lacksLeader() && host.nowMillis() - sinceMillis > timeoutMillis;
+  }
+
+  /** Whether this node has known no leader for a whole timeout. */
+  boolean lacksLeader() {
+    return host.nowMillis() - ledMillis > timeoutMillis;
   }
 
   /** Whether to stop waiting for committed rows, of which none has been numbered since then. */

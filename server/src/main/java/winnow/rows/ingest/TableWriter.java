@@ -46,6 +46,10 @@ final class TableWriter {
   private long gatheredCost;
   private long sentMillis;
   private long progressMillis;
+
+  /** The earliest arrival at this node of the writes since the table was last idle. */
+  private long firstArrivalMillis;
+
   private long openNotBeforeMillis;
   private String obstacle = "";
 
@@ -78,7 +82,9 @@ final class TableWriter {
       // An idle table follows no states, so that an entry costs nothing for it.
       follow(context.admitted().state());
       progressMillis = now();
+      firstArrivalMillis = now();
     }
+    firstArrivalMillis = Math.min(firstArrivalMillis, part.write().arrivalMillis());
     gathered.add(part);
     gatheredCost += part.cost();
     impatient |= part.write().urgency() == Urgency.Level.IMPATIENT;
@@ -129,7 +135,8 @@ final class TableWriter {
     }
     boolean durable = extents().stream().anyMatch(OpenExtent::awaitsNumbers);
     if (isBusy()
-        && context.deadlines().hasPassed(progressMillis, durable, !obstacle.equals(TOO_FEW))) {
+        && (context.deadlines().hasLackedLeader(firstArrivalMillis)
+            || context.deadlines().hasPassed(progressMillis, durable, !obstacle.equals(TOO_FEW)))) {
       String cause = obstacle.isEmpty() ? NOT_NUMBERING : obstacle;
       giveUp(PendingWrite.unknown(cause), unavailable(cause));
     }

@@ -286,10 +286,20 @@ public final class Writer implements Ingest {
       excusedLastCheck = false;
       busy.values().forEach(TableWriter::check);
       large.check();
+      refuseQueuedWithoutLeader();
     } else {
       excusedLastCheck = true;
     }
     pump();
+  }
+
+  private void refuseQueuedWithoutLeader() {
+    if (context.deadlines().lacksLeader()) {
+      context
+          .admission()
+          .withdraw(write -> context.deadlines().hasLackedLeader(write.arrivalMillis()))
+          .forEach(write -> write.fail(TableWriter.unavailable(TableWriter.NOT_NUMBERING)));
+    }
   }
 
   /** Closes the open extents that nobody will write: this node's strays, and a silent writer's. */
@@ -297,6 +307,10 @@ public final class Writer implements Ingest {
     context.mailbox().empty();
     long now = context.host().nowMillis();
     urgency.tick(now);
+    context.deadlines().observe();
+    if (context.deadlines().lacksLeader()) {
+      accounts.stopAwaitingVerdicts();
+    }
     Ledger ledger = context.ledger();
     LedgerState state = ledger.state();
     if (ledger.leads()) {

@@ -1,5 +1,6 @@
 package winnow.door.session.transaction;
 
+import com.google.common.base.Stopwatch;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
+import winnow.base.host.Network;
 import winnow.base.row.Batch;
 import winnow.base.row.Joining;
 import winnow.base.row.SqlState;
@@ -31,6 +33,7 @@ final class RowCommit {
   /** Rows up to this size stay in the heap until they are numbered, and share their extents. */
   static final long SMALL_BYTES = 16 << 20;
 
+  private static final long LONG_WAIT_MILLIS = 4_000;
   private static final int TINY_BLOCK_BYTES = 16 << 10;
   private static final int PORTION_BYTES = 512 << 10;
 
@@ -190,7 +193,7 @@ final class RowCommit {
     tables.forEach((table, chunks) -> narrow.put(narrowed(table, chunks), chunks));
     MemoryPool.Claim memory = node.memory().writing().claim(0);
     try {
-      memory.resize(unheldBytes(narrow));
+      awaitRoom(memory, unheldBytes(narrow));
       grownBytes = 0;
       List<RowWrite.Part> parts = new ArrayList<>(more);
       // Only a write with changes is ever tried again, and needs its blocks back.
@@ -205,6 +208,22 @@ final class RowCommit {
       throw failure;
     } finally {
       borrowed = null;
+    }
+  }
+
+  /**
+   * Without a leader, each write keeps its room until its deadline. So one that has waited long for
+   * room is then refused, or those behind it would wait for one deadline after another.
+   */
+  private void awaitRoom(MemoryPool.Claim memory, long bytes) {
+    Stopwatch waited = Stopwatch.createStarted();
+    memory.resize(bytes);
+    if (waited.elapsed().toMillis() >= LONG_WAIT_MILLIS
+        && node.ledger().leader() == Network.NOBODY) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE,
+          "the cluster cannot take rows: the ledger has no leader",
+          "Try again.");
     }
   }
 

@@ -141,6 +141,19 @@ public final class Accounts {
     repaid.forEach(one -> release(one.account));
   }
 
+  /** Lets acknowledgements and statements go on, since no verdict can come without a leader. */
+  public void stopAwaitingVerdicts() {
+    judged.endWaits();
+    while (!unjudged.isEmpty()) {
+      forgiveOldest();
+    }
+  }
+
+  private void forgiveOldest() {
+    Numbered oldest = unjudged.remove();
+    forgive(oldest.account, oldest.rows);
+  }
+
   private void release(Account account) {
     while (!account.waiting.isEmpty() && account.hasCredit(host.nowMillis())) {
       appendNext(account);
@@ -167,8 +180,7 @@ public final class Accounts {
     while (!unjudged.isEmpty()
         && now - unjudged.element().atMillis
             > Math.min(MOST_OWING_MILLIS, patienceMillis(unjudged.element().endSeq))) {
-      Numbered overdue = unjudged.remove();
-      forgive(overdue.account, overdue.rows);
+      forgiveOldest();
     }
     long idleMillis = accounts.size() > MOST_IDLE_ACCOUNTS ? SWEEP_MILLIS : FORGET_MILLIS;
     accounts.values().removeIf(account -> account.isIdleSince(now - idleMillis));

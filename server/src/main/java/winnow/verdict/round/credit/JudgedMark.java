@@ -28,6 +28,11 @@ public final class JudgedMark {
     waiting.headMap(news.seq, true).forEach((seq, reached) -> reached.complete(seq));
   }
 
+  /** Ends all waits as if their time were up. */
+  void endWaits() {
+    waiting.forEach((seq, reached) -> reached.complete(seq));
+  }
+
   boolean hasReached(long seq) {
     return seq <= Math.max(heardSeq, ledger.state().watermark());
   }
