@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,9 +14,11 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import winnow.base.host.Disk;
 import winnow.base.host.Host;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
@@ -79,13 +82,31 @@ public final class EmbeddedNode implements AutoCloseable {
     return new EmbeddedNode(
         dir.resolve("node-0"),
         new Settings(Map.of()),
-        real ->
-            Reflection.newProxy(
-                Host.class,
-                (_, method, arguments) ->
-                    method.getName().equals("wallMillis")
-                        ? clock.getAsLong()
-                        : method.invoke(real, arguments)));
+        real -> answering(Host.class, real, "wallMillis", clock::getAsLong));
+  }
+
+  /** One whose disk says that this much is free. */
+  public static EmbeddedNode startWithFreeBytes(Path dir, LongSupplier free) throws IOException {
+    return new EmbeddedNode(
+        dir.resolve("node-0"),
+        new Settings(Map.of()),
+        real -> {
+          Disk disk = answering(Disk.class, real.disk(), "freeBytes", free::getAsLong);
+          return answering(Host.class, real, "disk", () -> disk);
+        });
+  }
+
+  /** The real thing, but for the answer of one method. */
+  private static <T> T answering(Class<T> type, T real, String name, Supplier<Object> answer) {
+    return Reflection.newProxy(
+        type,
+        (_, method, arguments) -> {
+          try {
+            return method.getName().equals(name) ? answer.get() : method.invoke(real, arguments);
+          } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+          }
+        });
   }
 
   /** For entries that no statement makes. */
