@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.verdict.index.VersionSearch.Goal;
 
 /**
@@ -81,6 +82,8 @@ public final class KeyIndex implements AutoCloseable {
       long salt,
       Guard guard,
       KeyLog log,
+      PageSalts supersessionSalts,
+      Runs runs,
       Budget budget) {
     this.guard = guard;
     this.files = files;
@@ -90,7 +93,7 @@ public final class KeyIndex implements AutoCloseable {
     this.salt = salt;
     this.log = log;
     this.budget = budget;
-    this.runs = new Runs(files, salt, budget);
+    this.runs = runs;
     this.judging = new Search(guard, runs, log, hash);
     this.fewKeys = new Search(guard, runs, log, hash);
     this.manyKeys = new Search(guard, runs, log, hash);
@@ -98,7 +101,8 @@ public final class KeyIndex implements AutoCloseable {
     this.fewVersions = new VersionSearch(guard, runs, hash, bits, fewKeys);
     this.manyVersions = new VersionSearch(guard, runs, hash, bits, manyKeys);
     limitHints();
-    this.supersessions = new SupersessionLog(files.disk(), files.supersessions(), salt);
+    this.supersessions =
+        new SupersessionLog(files.disk(), files.supersessions(), supersessionSalts);
     this.upkeep = new Upkeep(guard, runs, log, judging, List.of(fewKeys, manyKeys));
   }
 
@@ -112,7 +116,7 @@ public final class KeyIndex implements AutoCloseable {
    * Opens an index at its last checkpoint, or an empty one if it has none.
    *
    * @param fingerprintBits from 8 to 64; entries have room for 36, and more are not used
-   * @param salt a random number, which a new index seals its blocks with
+   * @param salt a random number, which seals the blocks that are written from now on
    * @throws WinnowException DATA_CORRUPTED if the files are damaged, or were made for another hash
    *     or history
    */
@@ -125,22 +129,23 @@ public final class KeyIndex implements AutoCloseable {
       long salt) {
     int bits = Math.min(fingerprintBits, RunEntry.FINGERPRINT_BITS);
     Guard guard = new Guard();
+    Runs runs = new Runs(files, salt, budget);
     if (!files.disk().exists(files.manifest())) {
       files.delete();
-      KeyLog log = KeyLog.create(guard, files.disk(), files.log(), salt);
-      KeyIndex index = new KeyIndex(files, source, hash, bits, salt, guard, log, budget);
+      PageSalts salts = new PageSalts(salt, Map.of());
+      KeyLog log = KeyLog.create(guard, files.disk(), files.log(), salts);
+      KeyIndex index =
+          new KeyIndex(files, source, hash, bits, salt, guard, log, salts, runs, budget);
       index.tidy();
       return index;
     }
     Manifest manifest = Manifest.read(files.disk(), files.manifest());
-    if (manifest.hashSeed() != hash.seed() || manifest.fingerprintBits() != bits) {
-      throw Damage.in(files.manifest(), "it was made for another hash");
-    }
-    if (!source.has(manifest.source(), manifest.judged())) {
-      throw Damage.in(files.manifest(), "it follows from entries that the ledger has lost");
-    }
-    KeyLog log = KeyLog.open(guard, files.disk(), files.log(), manifest.salt(), manifest.endPage());
-    KeyIndex index = new KeyIndex(files, source, hash, bits, manifest.salt(), guard, log, budget);
+    manifest.check(files, source, hash, bits);
+    KeyLog log =
+        KeyLog.open(guard, files.disk(), files.log(), manifest.keySalts(salt), manifest.endPage());
+    PageSalts salts = manifest.supersessionSalts(salt);
+    KeyIndex index =
+        new KeyIndex(files, source, hash, bits, manifest.salt(), guard, log, salts, runs, budget);
     try {
       index.recover(manifest);
     } catch (RuntimeException failure) {
@@ -417,6 +422,7 @@ public final class KeyIndex implements AutoCloseable {
     log.flush();
     Runs.Prefix kept = runs.worthKeeping();
     named.addAll(kept.runs());
+    int supersessionPages = supersessions.flush();
     return new Manifest(
         hash.seed(),
         fingerprintBits,
@@ -428,7 +434,10 @@ public final class KeyIndex implements AutoCloseable {
         new TreeMap<>(keysByTable),
         rising.store(),
         source.latest(),
-        supersessions.flush());
+        supersessionPages,
+        ClusterLevel.current() > ClusterLevel.FIRST ? files.stem() : null,
+        log.salts().before(log.openPage()),
+        supersessions.salts().before(supersessionPages));
   }
 
   private void recover(Manifest manifest) {

@@ -23,7 +23,8 @@ import winnow.base.row.WinnowException;
  * {@link KeyCursor}.
  *
  * <p>The file is pages of 1 KiB, counted from 1. A block is one page, or as many as its only record
- * needs, and is read on its own. The manifest holds the version, the salt and the length.
+ * needs, and is read on its own. The manifest holds the version, the {@link PageSalts} and the
+ * length.
  *
  * <pre>
  * block  = CRC32C of the rest, xor salt and page (4 bytes)   length with header (2 bytes)   record...
@@ -60,7 +61,7 @@ final class KeyLog implements AutoCloseable {
   private final Guard guard;
   private final String name;
   private final DiskFile file;
-  private final int salt;
+  private final PageSalts salts;
   private final CRC32C sealing = new CRC32C();
 
   /** Pages from {@code bufferedPage} on. The open block is {@code [blockStart, end)} of it. */
@@ -80,20 +81,20 @@ final class KeyLog implements AutoCloseable {
   private long lastSeqBase;
   private int lastOffset;
 
-  private KeyLog(Guard guard, String name, DiskFile file, long salt, int endPage) {
+  private KeyLog(Guard guard, String name, DiskFile file, PageSalts salts, int endPage) {
     this.guard = guard;
     this.name = name;
     this.file = file;
-    this.salt = (int) salt;
+    this.salts = salts;
     this.bufferedPage = endPage;
   }
 
-  static KeyLog create(Guard guard, Disk disk, String name, long salt) {
-    return new KeyLog(guard, name, disk.create(name), salt, FIRST_PAGE);
+  static KeyLog create(Guard guard, Disk disk, String name, PageSalts salts) {
+    return new KeyLog(guard, name, disk.create(name), salts, FIRST_PAGE);
   }
 
   /** Opens the pages below {@code endPage}, and drops any after them. */
-  static KeyLog open(Guard guard, Disk disk, String name, long salt, int endPage) {
+  static KeyLog open(Guard guard, Disk disk, String name, PageSalts salts, int endPage) {
     if (!disk.exists(name)) {
       throw Damage.in(name, "it is missing");
     }
@@ -103,12 +104,16 @@ final class KeyLog implements AutoCloseable {
       throw Damage.in(name, "it is cut short");
     }
     file.truncate(position(endPage));
-    return new KeyLog(guard, name, file, salt, endPage);
+    return new KeyLog(guard, name, file, salts, endPage);
   }
 
   /** The page of the block that is being filled. All before it are sealed. */
   int openPage() {
     return bufferedPage + blockStart / PAGE_BYTES;
+  }
+
+  PageSalts salts() {
+    return salts;
   }
 
   long sizeBytes() {
@@ -325,7 +330,7 @@ final class KeyLog implements AutoCloseable {
   private int checksum(CRC32C crc, byte[] bytes, int from, int length, int page) {
     crc.reset();
     crc.update(bytes, from + LENGTH_AT, length - LENGTH_AT);
-    return (int) crc.getValue() ^ salt ^ page;
+    return (int) crc.getValue() ^ salts.of(page) ^ page;
   }
 
   static int pagesOf(int bytes) {

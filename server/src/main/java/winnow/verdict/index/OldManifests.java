@@ -35,7 +35,10 @@ final class OldManifests {
           keysByTable,
           rising == null ? Rising.Stored.NONE : rising,
           Bookmark.NONE,
-          0);
+          0,
+          null,
+          Map.of(),
+          Map.of());
     }
   }
 

@@ -15,8 +15,8 @@ import winnow.base.host.DiskFile;
  * <i>causes</i>. One thread at a time appends, and any may read. An index without any has no such
  * file.
  *
- * <p>The file is pages of 1 KiB, none empty. The manifest holds the version, the salt and the
- * length.
+ * <p>The file is pages of 1 KiB, none empty. The manifest holds the version, the {@link PageSalts}
+ * and the length.
  *
  * <pre>
  * page   = CRC32C of the rest, xor salt and page (4 bytes)   length with header (2 bytes)   record...   zeros
@@ -37,7 +37,7 @@ final class SupersessionLog implements AutoCloseable {
 
   private final Disk disk;
   private final String name;
-  private final int salt;
+  private final PageSalts salts;
   private volatile @Nullable DiskFile file;
 
   /** No cause is as high. */
@@ -49,10 +49,10 @@ final class SupersessionLog implements AutoCloseable {
   private int end;
   private long lastCause;
 
-  SupersessionLog(Disk disk, String name, long salt) {
+  SupersessionLog(Disk disk, String name, PageSalts salts) {
     this.disk = disk;
     this.name = name;
-    this.salt = (int) salt;
+    this.salts = salts;
   }
 
   /** Opens so many pages, whose causes are below {@code judged}, and drops any after them. */
@@ -105,6 +105,10 @@ final class SupersessionLog implements AutoCloseable {
       end = 0;
     }
     return writtenPages;
+  }
+
+  PageSalts salts() {
+    return salts;
   }
 
   void sync() {
@@ -192,7 +196,7 @@ final class SupersessionLog implements AutoCloseable {
   private int checksum(byte[] pages, int place, int page) {
     CRC32C crc = new CRC32C();
     crc.update(pages, place * PAGE_BYTES + LENGTH_AT, PAGE_BYTES - LENGTH_AT);
-    return (int) crc.getValue() ^ salt ^ page;
+    return (int) crc.getValue() ^ salts.of(page) ^ page;
   }
 
   private static long position(int page) {
