@@ -39,7 +39,9 @@ final class Shim {
     /** While it is set, writes to the files that queries and sessions spill to do not return. */
     SPILLS_HANG,
     /** While it is set, questions about free space do not return. */
-    FREE_SPACE_HANGS
+    FREE_SPACE_HANGS,
+    /** While it is set, writes to the key index do not return. */
+    KEYS_HANG
   }
 
   private final Path dir;

@@ -24,7 +24,7 @@ enum { MAX_NODES = 128, FIRST_PEER_PORT = 1000, END_PEER_PORT = 4000, BLOCK_BYTE
 
 struct switches {
   volatile int64_t disk_delay_millis, disk_full, sync_fails, clock_shift_seconds, spills_hang;
-  volatile int64_t free_space_hangs;
+  volatile int64_t free_space_hangs, keys_hang;
 };
 
 static struct switches all_off;
@@ -109,6 +109,7 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t position) {
   REAL(pwrite64);
   while (faults->spills_hang && (is_under(file, "spill/") || is_under(file, "spool/")))
     usleep(10000);
+  while (faults->keys_hang && is_under(file, "keys/")) usleep(10000);
   return is_full(file, position, length) ? fail(ENOSPC) : real(file, bytes, length, position);
 }
 

@@ -30,6 +30,7 @@ final class CopyRace<T> {
   private final Routes routes;
   private final Patience patience;
   private final Loop loop;
+  private final OwnAnswers own;
   private final long place;
   private final Request<T> request;
   private final Supplier<CompletableFuture<T>> ownAnswer;
@@ -48,16 +49,16 @@ final class CopyRace<T> {
   private String reason = "no copy answered";
 
   /**
-   * Makes one that runs on the loop.
+   * Makes one that runs on the loop of {@code own}.
    *
    * @param place in the hash space, of the range
-   * @param ownAnswer answers the request on this node
+   * @param ownAnswer answers the request on this node, without blocking
    * @param hedgeMillis how long to wait for the copies, by how many have been called
    * @param tookMillis is told how long an answer took that had to be waited for
    */
   CopyRace(
       ShardContext context,
-      Loop loop,
+      OwnAnswers own,
       long place,
       Request<T> request,
       Supplier<CompletableFuture<T>> ownAnswer,
@@ -66,7 +67,8 @@ final class CopyRace<T> {
     this.context = context;
     this.routes = context.routes();
     this.patience = context.host().patience();
-    this.loop = loop;
+    this.own = own;
+    this.loop = own.loop;
     this.place = place;
     this.request = request;
     this.ownAnswer = ownAnswer;
@@ -97,16 +99,23 @@ final class CopyRace<T> {
           Comparator.<Integer>comparingInt(routes::delayRank)
               .thenComparing(node -> !routes.isNeighbour(node)));
     }
+    if (own.areStuck()) {
+      untried.sort(Comparator.comparing(node -> node == context.self()));
+    }
     askNext();
   }
 
   /** A copy that is slow and seems up is raced only while the node can afford it. */
   private void hedge(long waitMillis) {
-    if (asked.stream().noneMatch(routes::seemsUp) || patience.retries().spend(1)) {
+    if (asked.stream().noneMatch(this::seemsUp) || patience.retries().spend(1)) {
       askNext();
     } else {
       timer = loop.after(waitMillis, () -> hedge(waitMillis));
     }
+  }
+
+  private boolean seemsUp(int node) {
+    return node == context.self() ? !own.areStuck() : routes.seemsUp(node);
   }
 
   private void askNext() {
@@ -119,7 +128,7 @@ final class CopyRace<T> {
     asked.add(node);
     CompletableFuture<T> answer =
         node == context.self()
-            ? ownAnswer.get()
+            ? own.await(ownAnswer.get())
             : context.network().call(node, request, patience.millis(CALL_TIMEOUT_MILLIS));
     if (answer.state() == Future.State.SUCCESS) {
       result.complete(answer.resultNow());

@@ -29,7 +29,7 @@ import winnow.verdict.round.credit.PromptRows;
 import winnow.verdict.shard.KeyLookup.Winners;
 import winnow.verdict.shard.Messages.FindWinners;
 
-/** Both ends of a look-up by key, on a thread of their own so that neither waits for judging. */
+/** Both ends of a look-up by key, on threads of their own so that neither waits for judging. */
 final class Lookups {
   private static final int MAX_REQUEST_KEYS = 4096;
   private static final long HEDGE_MILLIS = 50;
@@ -40,12 +40,14 @@ final class Lookups {
   private final Shards shards;
   private final Loop loop;
   private final Loop bulk;
+  private final OwnAnswers own;
 
   Lookups(ShardContext context, Shards shards) {
     this.context = context;
     this.shards = shards;
     this.loop = context.host().loop("judge-lookup");
     this.bulk = context.host().loop("judge-lookup-bulk");
+    this.own = new OwnAnswers(context, "judge-lookup-races");
   }
 
   void start() {
@@ -102,7 +104,7 @@ final class Lookups {
   /** A join's keys may take seconds to read from a cold disk, so they have their own thread. */
   private CompletableFuture<Winners> answerSoon(FindWinners request) {
     return CompletableFuture.supplyAsync(
-        () -> answer(request), request.keys().size() <= KeyIndex.FEW_KEYS ? Runnable::run : bulk);
+        () -> answer(request), request.keys().size() <= KeyIndex.FEW_KEYS ? loop : bulk);
   }
 
   /**
@@ -170,7 +172,7 @@ final class Lookups {
     boolean small = keys <= KeyIndex.FEW_KEYS && request.lane() == Request.Lane.CONTROL;
     return new CopyRace<>(
             context,
-            loop,
+            own,
             request.range().from(),
             request,
             () -> answerSoon(request),

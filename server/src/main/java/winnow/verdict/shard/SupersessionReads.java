@@ -33,6 +33,7 @@ final class SupersessionReads {
   private final Shards shards;
   private final Loop loop;
   private final Loop bulk;
+  private final OwnAnswers own;
   private volatile @Nullable KeyLayout layout;
 
   private SupersessionReads(ShardContext context, Shards shards) {
@@ -40,6 +41,7 @@ final class SupersessionReads {
     this.shards = shards;
     this.loop = context.host().loop("supersessions");
     this.bulk = context.host().loop("supersessions-bulk");
+    this.own = new OwnAnswers(context, "supersessions-races");
   }
 
   static SupersessionReads start(ShardContext context, Shards shards) {
@@ -75,7 +77,7 @@ final class SupersessionReads {
       ReadSupersessions ask, Executor executor, Consumer<Supersessions> parts) {
     long place = ask.ranges().getFirst().from();
     return new CopyRace<>(
-            context, loop, place, ask, () -> answerSoon(ask), _ -> HEDGE_MILLIS, _ -> {})
+            context, own, place, ask, () -> answerSoon(ask), _ -> HEDGE_MILLIS, _ -> {})
         .start()
         .thenCompose(part -> onceKnown(part, ask.wanted().table()))
         .thenComposeAsync(
@@ -99,7 +101,7 @@ final class SupersessionReads {
 
   private CompletableFuture<SupersessionPart> answerSoon(ReadSupersessions ask) {
     boolean isShort = ask.wanted().untilSeq() - ask.wanted().fromSeq() <= SHORT_STRETCH;
-    return CompletableFuture.supplyAsync(() -> answer(ask), isShort ? Runnable::run : bulk);
+    return CompletableFuture.supplyAsync(() -> answer(ask), isShort ? loop : bulk);
   }
 
   /** A shard of a wider range adds those of the rest of it, which are just as true. */
