@@ -25,6 +25,7 @@ import winnow.cluster.ledger.Round;
 import winnow.sim.SimNode;
 import winnow.sim.World;
 import winnow.verdict.index.KeyHash;
+import winnow.verdict.index.KeyIndex;
 import winnow.verdict.index.PackedKeys;
 import winnow.verdict.round.InterceptedReports;
 import winnow.verdict.round.Report;
@@ -51,7 +52,7 @@ final class Court {
   BiConsumer<Reports, Report.Verdict> courier = Reports::submit;
 
   private final RawRows raw = new RawRows();
-  private final Map<Integer, KeyLookup> lookups = new HashMap<>();
+  private final Map<Integer, Judging> lookups = new HashMap<>();
   private final Map<Key, Win> winners = new HashMap<>();
   private final List<Key> known = new ArrayList<>();
   private final List<List<Row>> rounds = new ArrayList<>();
@@ -201,6 +202,16 @@ final class Court {
         assertThat(new Win(found.seqs()[i], found.extents()[i], found.offsets()[i])).isEqualTo(win);
       }
     }
+  }
+
+  /** How many keys a node's indexes hold. */
+  long keysOn(SimNode node) {
+    return lookups.get(node.id()).indexes().stream().mapToLong(KeyIndex::keys).sum();
+  }
+
+  /** How many keys all nodes have read from raw rows. */
+  long keysRead() {
+    return raw.keysRead.sum();
   }
 
   long losers() {

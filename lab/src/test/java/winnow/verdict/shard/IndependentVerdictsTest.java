@@ -29,7 +29,8 @@ class IndependentVerdictsTest {
     var slice = new Round.Slice(log.id(), table, 0, keys.size(), log.seqs().seqAt(0));
     var span = new Messages.Span(table, log.id(), log.key(), false, 0, state.watermark());
 
-    var sent = reader.split(state, slice, 0, keys.size(), log, new KeyLayout(state.keyMap()));
+    var sent =
+        reader.split(state, slice, 0, keys.size(), log, new KeyLayout(state.keyMap()), _ -> {});
     var chased =
         reader.read(state, span, new HashRange(0, KeyMap.HASH_SPACE), Messages.ReadKeys.WHOLE);
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Batch;
@@ -22,6 +23,7 @@ import winnow.rows.store.Store;
  * Extents of one text column, in memory, which each node can read if the ledger says it holds them.
  */
 final class RawRows {
+  final LongAdder keysRead = new LongAdder();
   private final Map<Long, List<String>> keys = new HashMap<>();
   private final Map<Long, Extent> frozen = new HashMap<>();
 
@@ -43,10 +45,15 @@ final class RawRows {
           // A new verdict must come from the keys alone, so rows that have none are called losers.
           long covered = log.seqs().rowsBelow(state.watermark());
           return new Held(
-              of(extent), log.seqs(), RoaringBitmap.add(log.losers(), covered, (long) log.rows()));
+              new Keys(of(extent), keysRead),
+              log.seqs(),
+              RoaringBitmap.add(log.losers(), covered, (long) log.rows()));
         }
         if (segment != null && segment.holders().contains(node)) {
-          return new Held(of(extent), frozen.get(extent).seqs(), frozen.get(extent).losers());
+          return new Held(
+              new Keys(of(extent), keysRead),
+              frozen.get(extent).seqs(),
+              frozen.get(extent).losers());
         }
         throw new WinnowException(SqlState.UNAVAILABLE, "no copy of extent " + extent);
       }
@@ -58,7 +65,7 @@ final class RawRows {
     return new Undamaged() {
       @Override
       public Copy open(LedgerState state, long table, long extent) {
-        return new Held(keys, seqs, null);
+        return new Held(new Keys(keys, new LongAdder()), seqs, null);
       }
     };
   }
@@ -70,8 +77,7 @@ final class RawRows {
     }
   }
 
-  private record Held(List<String> keys, SeqMap seqs, @Nullable RoaringBitmap verdicts)
-      implements Copy {
+  private record Held(Rows rows, SeqMap seqs, @Nullable RoaringBitmap verdicts) implements Copy {
     @Override
     public RoaringBitmap losers() {
       if (verdicts == null) {
@@ -81,15 +87,10 @@ final class RawRows {
     }
 
     @Override
-    public Rows rows() {
-      return new Keys(keys);
-    }
-
-    @Override
     public void close() {}
   }
 
-  private record Keys(List<String> keys) implements Rows {
+  private record Keys(List<String> keys, LongAdder keysRead) implements Rows {
     @Override
     public int rows() {
       return keys.size();
@@ -102,7 +103,17 @@ final class RawRows {
 
     @Override
     public Batch read(int[] columns, int from, int to) {
+      keysRead.add(to - from);
       return Batch.of(BytesColumn.of(keys.subList(from, to).toArray(String[]::new)));
+    }
+
+    @Override
+    public Batch readWithin(int[] columns, int from, int to, long bytes) {
+      int end = from;
+      for (long left = bytes; end < to && left > 0; end++) {
+        left -= keys.get(end).length();
+      }
+      return read(columns, from, end);
     }
 
     @Override

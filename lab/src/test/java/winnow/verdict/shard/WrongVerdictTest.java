@@ -2,6 +2,8 @@ package winnow.verdict.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,8 +11,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
-import winnow.KnownBug;
+import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.sim.SimNode;
 import winnow.verdict.round.Report.Verdict;
@@ -19,6 +22,7 @@ import winnow.verdict.round.Report.Verdict;
 class WrongVerdictTest {
   private final Court court = new Court(8, 3);
   private final long table = court.createTable("t");
+  private long othersMillis = 200;
 
   @Test
   void theCopyIsRebuiltThoughTheFirstOrderIsLost() {
@@ -64,22 +68,73 @@ class WrongVerdictTest {
 
     court.number(table, List.of(keys("later")));
 
-    court.verify();
-    assertThat(court.state().order().excluded()).isEqualTo(court.losers());
+    verifyExcluded();
   }
 
   @Test
-  void aWrongFirstAnswerThatOnlyOneCopyContradictsRaisesTheAlarm() {
+  void aWrongFirstAnswerThatOnlyOneCopyContradictsIsNotCommitted() {
     spoilIndex(court.world.member(2), 0);
     court.world.member(3).kill();
 
     numberNewKeys();
-    court.world.runFor(30_000);
 
-    assertThat(court.state().order().excluded()).isEqualTo(court.losers() + 1);
-    KnownBug.shows(
-        "tables in doubt",
-        () -> assertThat(court.state().order().doubted()).as("tables in doubt").isNotEmpty());
+    verifyExcluded();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 20_000})
+  void aWrongFirstAnswerIsNotCommittedHoweverLateTheOthersAre(int lateMillis) {
+    othersMillis = lateMillis;
+    spoilIndex(court.world.member(2), 0);
+
+    numberNewKeys();
+
+    verifyExcluded();
+  }
+
+  @Test
+  void aWrongFirstAnswerIsNotCommittedByANewLeader() {
+    othersMillis = 5000;
+    spoilIndex(court.world.member(2), 0);
+    numberNewKeys();
+    court.world.member(1).kill();
+
+    verifyExcluded();
+  }
+
+  /** The wrong copy never hears that it was tied, and would give its winners to anyone. */
+  @Test
+  void aTiedCopyIsRebuiltFromTheRawRowsAndNotFromTheOther() {
+    spoilIndex(court.world.member(2), 0);
+    var spoiled = court.courier;
+    court.courier =
+        (reports, verdict) -> {
+          if (verdict.node() != 1) {
+            spoiled.accept(reports, verdict);
+          }
+        };
+    numberNewKeys();
+    court.world.runFor(1900);
+    var meters = new SimpleMeterRegistry();
+    ((CompositeMeterRegistry) court.world.member(3).host().meters()).add(meters);
+    court.world.wires().cut(court.world.member(1), court.world.member(2));
+    court.world.runFor(500);
+
+    assertThat(meters.counter("winnow.judge.rows.reread").count()).isPositive();
+    court.world.wires().heal();
+    verifyExcluded();
+  }
+
+  @Test
+  void copiesThatDifferOnlyOnADroppedTableAgree() {
+    spoilIndex(court.world.member(2), 0);
+    court.world.member(3).kill();
+    numberNewKeys();
+    court.commit(new CatalogCommand.DropTable(table));
+
+    court.world.runFor(1500);
+
+    assertThat(court.state().order().uncovered()).isEmpty();
   }
 
   /** The third copy's answer never comes, and the other ranges' come after the tie has shown. */
@@ -108,6 +163,10 @@ class WrongVerdictTest {
       court.world.after(350, court.world.wires()::heal);
     }
 
+    verifyExcluded();
+  }
+
+  private void verifyExcluded() {
     court.verify();
     assertThat(court.state().order().excluded()).isEqualTo(court.losers());
   }
@@ -134,7 +193,8 @@ class WrongVerdictTest {
             long millis = verdict.round() == next ? nextAnswerMillis : 0;
             court.world.after(millis, () -> reports.submit(falsified(verdict)));
           } else {
-            court.world.after(verdict.hashFrom() == 0 ? 200 : 0, () -> reports.submit(verdict));
+            court.world.after(
+                verdict.hashFrom() == 0 ? othersMillis : 0, () -> reports.submit(verdict));
           }
         };
   }

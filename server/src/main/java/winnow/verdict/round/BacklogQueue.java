@@ -25,7 +25,10 @@ import winnow.verdict.round.credit.Accounts;
 final class BacklogQueue {
   private static final int STEP_ROWS = 1 << 14;
   private static final int STEP_KEY_BYTES = 1 << 20;
-  private static final int ROUND_KEY_BYTES = 32 << 20;
+
+  /** With one more step, no more than a holder sends of one slice unasked. */
+  private static final int ROUND_KEY_BYTES = 8 << 20;
+
   private static final int STEPS_AHEAD = 32;
 
   private record Unjudged(long endSeq, long keyBytes) {}

@@ -69,7 +69,8 @@ public sealed interface Report {
 
   /**
    * From a copy of a key shard: its answer for one round. A copy sends one for every round it
-   * judges, covered or not, since intake is paced by them and later answers check the first.
+   * judges, covered or not, since intake is paced by them and later answers check the committed
+   * one.
    *
    * @param hashFrom with {@code hashTo}, exactly one range of the round's key map
    * @param rows how many of the round's rows fall in that range

@@ -46,6 +46,9 @@ public final class Sequencer {
   /** Half of the largest entry. Further rounds are covered by the next. */
   private static final long COVERAGE_BYTES = 2 << 20;
 
+  /** After this long, a large cluster's leader asks whether a second answer will come at all. */
+  private static final long SECOND_ANSWER_MILLIS = 50;
+
   private static final long TIE_MILLIS = 2_000;
   private static final long COMPARE_MILLIS = 10_000;
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
@@ -58,13 +61,24 @@ public final class Sequencer {
   /** How often the leader looks for work that no report will tell it of. */
   private static final long IDLE_MILLIS = 100;
 
-  private static final class Entry {
-    final VerdictTally tally = new VerdictTally();
+  private final class Entry {
+    final VerdictTally tally = new VerdictTally(this::isLast);
     final long sinceMillis;
     @Nullable Round round;
 
+    /** Since when it has lacked only second answers. */
+    long answeredMillis = Long.MAX_VALUE;
+
     Entry(long sinceMillis) {
       this.sinceMillis = sinceMillis;
+    }
+
+    private boolean isLast(Round of, KeyMap.Range range, Report.Verdict answer) {
+      answeredMillis = Math.min(answeredMillis, host.nowMillis());
+      boolean late =
+          !grants.pace(state).large()
+              || host.nowMillis() - answeredMillis > host.patience().millis(SECOND_ANSWER_MILLIS);
+      return absent.allBut(answer.node(), range, of, state, late);
     }
   }
 
@@ -78,6 +92,7 @@ public final class Sequencer {
   private final Cutter cutter;
   private final Gathering gathering;
   private final RebuildOrders rebuilds;
+  private final AbsentCopies absent;
   private final TreeMap<Long, Entry> rounds = new TreeMap<>();
   private LedgerState state;
   private long firstUncovered;
@@ -98,6 +113,7 @@ public final class Sequencer {
     this.grants = new Grants(host, state);
     this.backlog = new BacklogQueue(new Accounts(host, ledger, loop), HeapShare.KEY_INBOX.of(host));
     this.rebuilds = new RebuildOrders(host, ledger, loop);
+    this.absent = new AbsentCopies(host, loop);
     this.intake = new Intake(backlog);
     this.cutter = new Cutter(intake, grants);
     this.gathering = new Gathering(Pace.beatMillis(host.settings()));
@@ -134,6 +150,7 @@ public final class Sequencer {
   }
 
   private void lookAround() {
+    absent.prune();
     observer.look();
     observer.noteRepeatedTimes();
     LedgerState latest = ledger.state();
@@ -192,9 +209,7 @@ public final class Sequencer {
     Round round = entry.round;
     if (round != null) {
       grants.judged(verdict.node(), verdict.hashFrom(), round.endSeq());
-      if (entry.tally.isAnswered(verdict.hashFrom()) && touchesDroppedTable(round)) {
-        return;
-      }
+      entry.tally.disregard(droppedRows(round));
     }
     entry.tally.add(verdict);
     if (round != null) {
@@ -209,11 +224,16 @@ public final class Sequencer {
     }
   }
 
-  /** Copies forget a dropped table's keys at different times, so their answers may differ. */
-  private boolean touchesDroppedTable(Round round) {
+  private RoaringBitmap droppedRows(Round round) {
     Catalog catalog = state.catalog();
-    return round.slices().stream()
-        .anyMatch(s -> s.extent() < catalog.version() && catalog.table(s.table()) == null);
+    RoaringBitmap rows = new RoaringBitmap();
+    for (Round.Slice slice : round.slices()) {
+      if (slice.extent() < catalog.version() && catalog.table(slice.table()) == null) {
+        long start = slice.firstSeq() - round.firstSeq();
+        rows.add(start, start + slice.rows());
+      }
+    }
+    return rows;
   }
 
   private void raiseAlarm(Round round, RoaringBitmap misjudged) {
@@ -230,6 +250,7 @@ public final class Sequencer {
   private void orderRebuild(Report.Verdict wrong) {
     LOG.warn("Node {} disagrees with its siblings on round {}", wrong.node(), wrong.round());
     rebuilds.give(wrong);
+    rounds.tailMap(firstUncovered).values().forEach(entry -> entry.tally.withdrawCopyOf(wrong));
     Distrust.raiseOnSupersessions(ledger, loop);
   }
 

@@ -13,6 +13,13 @@ import winnow.verdict.round.Report.Verdict;
 
 /** The answers for one round: when they cover it, and which of them were outvoted. */
 final class VerdictTally {
+  /** Decides whether an answer counts although no other copy has confirmed it. */
+  interface LoneAnswers {
+    boolean counts(Round round, KeyMap.Range range, Verdict answer);
+  }
+
+  private final LoneAnswers lone;
+
   /** By the start of the range, each copy's latest answer. */
   private final Map<Long, List<Verdict>> answers = new TreeMap<>();
 
@@ -20,6 +27,26 @@ final class VerdictTally {
   private final Map<Long, Verdict> proposed = new HashMap<>();
 
   private @Nullable RoaringBitmap losers;
+
+  /** The rows of dropped tables, as positions in the round. */
+  private RoaringBitmap dropped = new RoaringBitmap();
+
+  VerdictTally(LoneAnswers lone) {
+    this.lone = lone;
+  }
+
+  /** Copies forget a dropped table's keys at different times, so they may differ on its rows. */
+  void disregard(RoaringBitmap droppedRows) {
+    dropped = droppedRows;
+  }
+
+  /** Removes the answer of the copy that gave another, wrong one. */
+  void withdrawCopyOf(Verdict wrong) {
+    List<Verdict> ofRange = answers.get(wrong.hashFrom());
+    if (ofRange != null) {
+      ofRange.removeIf(answer -> answer.node() == wrong.node());
+    }
+  }
 
   void add(Verdict verdict) {
     List<Verdict> ofRange = answers.computeIfAbsent(verdict.hashFrom(), _ -> new ArrayList<>());
@@ -34,8 +61,9 @@ final class VerdictTally {
   }
 
   /**
-   * The round's losers, once every range has an undisputed answer and their counts add up to the
-   * round's rows. They do not change afterwards.
+   * The round's losers, once every range has an answer that most copies so far gave, two at least
+   * unless a lone one counts, and their counts add up to the round's rows. They do not change
+   * afterwards.
    */
   @Nullable RoaringBitmap losers(Round round) {
     List<Verdict> accepted = losers == null ? accepted(round) : null;
@@ -65,7 +93,22 @@ final class VerdictTally {
       accepted.add(verdict);
       rows += verdict.rows();
     }
-    return rows == round.rows() ? accepted : null;
+    return rows == round.rows() && areConfirmed(round, accepted) ? accepted : null;
+  }
+
+  /** It goes through all, so that the copies of every range are asked about at the same time. */
+  private boolean areConfirmed(Round round, List<Verdict> byRange) {
+    boolean all = true;
+    for (int i = 0; i < byRange.size(); i++) {
+      all &= isConfirmed(round, round.keyMap().ranges().get(i), byRange.get(i));
+    }
+    return all;
+  }
+
+  private boolean isConfirmed(Round round, KeyMap.Range range, @Nullable Verdict majority) {
+    return majority != null
+        && (answers.getOrDefault(range.from(), List.of()).size() > 1
+            || lone.counts(round, range, majority));
   }
 
   /** Once the round is covered, keeps only what a later answer could still be compared with. */
@@ -86,13 +129,11 @@ final class VerdictTally {
     }
   }
 
-  boolean isAnswered(long hashFrom) {
-    return majority(hashFrom) != null;
-  }
-
-  /** The ranges without an undisputed answer. */
+  /** The ranges without an answer that counts. */
   List<KeyMap.Range> unanswered(Round round) {
-    return round.keyMap().ranges().stream().filter(r -> majority(r.from()) == null).toList();
+    return round.keyMap().ranges().stream()
+        .filter(r -> !isConfirmed(round, r, majority(r.from())))
+        .toList();
   }
 
   /** Removes and returns the answers for this range that most of its copies contradict. */
@@ -126,7 +167,7 @@ final class VerdictTally {
     Verdict committed = proposed.get(hashFrom);
     return majority == null || committed == null
         ? new RoaringBitmap()
-        : RoaringBitmap.xor(majority.losers(), committed.losers());
+        : difference(majority, committed);
   }
 
   private @Nullable Verdict majority(long hashFrom) {
@@ -143,11 +184,16 @@ final class VerdictTally {
     return null;
   }
 
-  private static boolean agree(Verdict a, Verdict b) {
+  private boolean agree(Verdict a, Verdict b) {
     return a == b
         || (a.hashTo() == b.hashTo()
             && a.rows() == b.rows()
-            && a.supersessions() == b.supersessions()
-            && a.losers().equals(b.losers()));
+            && (dropped.isEmpty()
+                ? a.supersessions() == b.supersessions() && a.losers().equals(b.losers())
+                : difference(a, b).isEmpty()));
+  }
+
+  private RoaringBitmap difference(Verdict a, Verdict b) {
+    return RoaringBitmap.andNot(RoaringBitmap.xor(a.losers(), b.losers()), dropped);
   }
 }

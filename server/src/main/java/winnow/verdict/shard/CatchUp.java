@@ -36,6 +36,7 @@ final class CatchUp {
 
   private @Nullable RawKeys raw;
   private long askDonorsAtMillis;
+  private long disputedRound = -1;
   private @Nullable Long waitingSinceMillis;
 
   CatchUp(ShardContext context, HashRange range) {
@@ -43,9 +44,19 @@ final class CatchUp {
     this.range = range;
   }
 
+  /** While a round on which the copies differ is open, any sibling may be the faulty one. */
+  void distrustSiblingsUntilCovered(long round) {
+    disputedRound = round;
+  }
+
+  boolean isInDispute(LedgerState state) {
+    return disputedRound >= state.order().firstUncoveredRound();
+  }
+
   /** A stretch that starts at {@code fromSeq}, ends after it, and is wholly covered. */
   CompletableFuture<Step> fetch(LedgerState state, long fromSeq) {
-    if (raw != null && raw.continuesAt(fromSeq) && context.now() < askDonorsAtMillis) {
+    if (isInDispute(state)
+        || (raw != null && raw.continuesAt(fromSeq) && context.now() < askDonorsAtMillis)) {
       return fromRawRows(state, fromSeq);
     }
     KeyMap map = state.keyMap();

@@ -16,12 +16,18 @@ import winnow.verdict.shard.SliceInbox.Arrivals;
  * Asks holders for the slices that one shard lacks, a different holder each time. An answer costs
  * as much as sending the slice to every shard, so asking holders that are merely busy would make
  * them busier. It is slow to ask for a slice that may still be on its way.
+ *
+ * <p>Answers are bounded, and it asks for no more while the shard has enough to judge. So a round
+ * of any size fits in the heap.
  */
 final class Chaser {
   private static final int MAX_IN_FLIGHT = 32;
   private static final long TIMEOUT_MILLIS = 5000;
   private static final long RETRY_MILLIS = 50;
   private static final int MAX_DOUBLINGS = 3;
+
+  /** Keys that cannot be judged next are asked for in answers that are this many times smaller. */
+  private static final int AHEAD_DIVISOR = 16;
 
   /** How many overdue times a slice may take while a holder seems to be sending it. */
   private static final int PATIENCE = 5;
@@ -61,18 +67,28 @@ final class Chaser {
       if (arrivals.seenMillis > dueBefore || (arrivals != head && !inbox.hasRoom())) {
         return;
       }
-      if (!arrivals.isComplete(range) && judged.test(arrivals.round)) {
-        for (int slice = 0; slice < arrivals.round.slices().size(); slice++) {
+      RangeKeys keys = arrivals.keysOf(range);
+      if (!keys.isComplete() && judged.test(arrivals.round)) {
+        int first = keys.firstLacked();
+        for (int slice = first, end = endOfWanted(keys, arrivals.round); slice < end; slice++) {
           // The head round is never held up by the requests of later ones.
           if (inFlight >= (arrivals == head ? 2 * MAX_IN_FLIGHT : MAX_IN_FLIGHT)) {
             return;
           }
-          if (!arrivals.has(range, slice) && !mayBeComing(state, arrivals, slice)) {
-            ask(state, arrivals, slice);
+          if (!keys.has(slice) && !mayBeComing(state, arrivals, slice)) {
+            int divisor = arrivals == head && slice == first ? 1 : AHEAD_DIVISOR;
+            ask(state, arrivals, slice, context.tuning().stretchBytes() / divisor);
           }
         }
       }
     }
+  }
+
+  private int endOfWanted(RangeKeys keys, Round round) {
+    if (keys.bytes() < context.tuning().judgingStepBytes()) {
+      return round.slices().size();
+    }
+    return keys.firstLacked() + (keys.hasKeysBeforeGap() ? 0 : 1);
   }
 
   private boolean mayBeComing(LedgerState state, Arrivals arrivals, int slice) {
@@ -92,7 +108,7 @@ final class Chaser {
     return Math.min(MAX_ROWS_MILLIS, round.rows() / ROWS_PER_MILLI);
   }
 
-  private void ask(LedgerState state, Arrivals arrivals, int position) {
+  private void ask(LedgerState state, Arrivals arrivals, int position, long stepBytes) {
     Round.Slice slice = arrivals.round.slices().get(position);
     Chase chase = chases.computeIfAbsent(slice.firstSeq(), _ -> new Chase());
     Source source = context.now() < chase.againMillis ? null : Source.of(state, slice);
@@ -108,13 +124,20 @@ final class Chaser {
             + Math.min(TIMEOUT_MILLIS, waitMillis << Math.min(attempt - 1, MAX_DOUBLINGS));
     inFlight++;
     chased.increment();
-    ReadKeys request = new ReadKeys(state.index(), source.span(), range, ReadKeys.WHOLE);
+    RangeKeys keys = arrivals.keysOf(range);
+    long fromSeq = keys.lackedFrom(position);
+    ReadKeys request =
+        new ReadKeys(state.index(), source.span().from(fromSeq), range, ReadKeys.WHOLE, stepBytes);
     Callbacks.on(
         context.loop(),
         context.network().call(holder, request, context.host().patience().millis(TIMEOUT_MILLIS)),
         stretch -> {
           inFlight--;
-          arrivals.put(range, position, stretch.pieces());
+          if (arrivals.isKept() && keys.extend(position, fromSeq, stretch)) {
+            // The same holder is asked for the rest.
+            chase.attempts = (attempt - 1) % holders.size();
+            chase.againMillis = context.now();
+          }
           onArrival.run();
         },
         _ -> {

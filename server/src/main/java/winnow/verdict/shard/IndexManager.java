@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.DiskCalls;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -39,6 +40,7 @@ final class IndexManager {
   private boolean inUpkeep;
   private boolean doomed;
   private boolean discarded;
+  private boolean diskFailed;
   private long openAfterMillis = Long.MIN_VALUE;
   private long checkpointMillis;
   private long scrubMillis;
@@ -65,6 +67,11 @@ final class IndexManager {
 
   boolean isWorking() {
     return working;
+  }
+
+  /** Whether the disk hangs, or has failed since the index was last opened. */
+  boolean hasFailingDisk() {
+    return diskFailed || context.host().disk().calls().filter(DiskCalls::seemHung).isPresent();
   }
 
   /** Whether it was discarded, and its files are gone. */
@@ -176,13 +183,15 @@ final class IndexManager {
             closing = opened[0];
           } else {
             index = opened[0];
+            diskFailed = false;
             limitMemory(budget);
           }
         });
   }
 
   private void stop(WinnowException failure) {
-    if (failure.state().equals(SqlState.IO_ERROR)) {
+    diskFailed = failure.state().equals(SqlState.IO_ERROR);
+    if (diskFailed) {
       LOG.warn("key shard {} goes back to its checkpoint: {}", files.stem(), failure.getMessage());
       openAfterMillis = context.now() + REOPEN_MILLIS;
       close();

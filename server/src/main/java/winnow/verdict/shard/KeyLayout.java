@@ -59,22 +59,26 @@ final class KeyLayout {
    * Adds the keys of consecutive rows to the packs of each crew that has some of them.
    *
    * @param byCrew one list for each of the {@link #crews}
+   * @return how many bytes it added
    */
-  void pack(
+  long pack(
       KeyHash hash, long table, BytesColumn keys, int firstOffset, List<List<byte[]>> byCrew) {
     int[] starts = new int[ends.length + 1];
     int[] rows = sort(rangesOf(hash, table, keys), starts);
     int[] offsets = new int[rows.length];
     Arrays.setAll(offsets, row -> firstOffset + row);
     KeyPack.Writer writer = new KeyPack.Writer(keys, offsets);
+    long bytes = 0;
     for (int crew = 0; crew < crews.size(); crew++) {
       for (int range : crews.get(crew).ranges) {
         writer.add(range, rows, starts[range], starts[range + 1]);
       }
       if (!writer.isEmpty()) {
         byCrew.get(crew).add(writer.finish());
+        bytes += byCrew.get(crew).getLast().length;
       }
     }
+    return bytes;
   }
 
   private int[] rangesOf(KeyHash hash, long table, BytesColumn keys) {

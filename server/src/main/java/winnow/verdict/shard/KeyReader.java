@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.KeyEncoding;
@@ -33,9 +34,19 @@ record KeyReader(Store store) {
   /** A small read begins with as many rows as would fit at this size, and then doubles them. */
   private static final int USUAL_KEY_BYTES = 64;
 
-  /** The keys of a slice's rows at offsets {@code [first, end)}, packed for each crew. */
+  /**
+   * The keys of a slice's rows at offsets {@code [first, end)}, packed for each crew.
+   *
+   * @param packed is told the size of each chunk, and may throw to end the reading
+   */
   List<List<byte[]>> split(
-      LedgerState state, Round.Slice slice, int first, int end, Extent extent, KeyLayout layout) {
+      LedgerState state,
+      Round.Slice slice,
+      int first,
+      int end,
+      Extent extent,
+      KeyLayout layout,
+      LongConsumer packed) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
     List<List<byte[]>> byCrew = new ArrayList<>();
     layout.crews().forEach(_ -> byCrew.add(new ArrayList<>(0)));
@@ -52,7 +63,7 @@ record KeyReader(Store store) {
                     extent.versioned(),
                     from,
                     end - from <= CHUNK_ROWS ? end : chunkEnd(from, end));
-            layout.pack(hash, slice.table(), keys, from, byCrew);
+            packed.accept(layout.pack(hash, slice.table(), keys, from, byCrew));
             to = from + keys.size();
           }
           return byCrew;
@@ -64,6 +75,16 @@ record KeyReader(Store store) {
    * Such a read is a rebuild's, and leaves out the losers: their winners' stubs may be gone.
    */
   Stretch read(LedgerState state, Span span, HashRange range, long maxBytes) {
+    return read(state, span, range, maxBytes, maxBytes == Messages.ReadKeys.WHOLE);
+  }
+
+  /** The same for rows that are to be judged, with all their keys. */
+  Stretch readWithLosers(LedgerState state, Span span, HashRange range, long maxBytes) {
+    return read(state, span, range, maxBytes, true);
+  }
+
+  private Stretch read(
+      LedgerState state, Span span, HashRange range, long maxBytes, boolean withLosers) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
     return withCopy(
         state,
@@ -71,15 +92,14 @@ record KeyReader(Store store) {
         span.extent(),
         copy -> {
           SeqMap seqs = copy.seqs();
-          RoaringBitmap losers =
-              maxBytes == Messages.ReadKeys.WHOLE ? new RoaringBitmap() : copy.losers();
+          RoaringBitmap losers = withLosers ? new RoaringBitmap() : copy.losers();
           List<KeyPiece> pieces = new ArrayList<>();
           long bytes = 0;
           int first = seqs.rowsBelow(span.firstSeq());
           int end = seqs.rowsBelow(span.endSeq());
           int firstRows = Math.clamp(maxBytes / USUAL_KEY_BYTES, 1, CHUNK_ROWS);
           for (int from = first, to; from < end; from = to) {
-            boolean longScan = from - first >= MAX_SCAN_ROWS && maxBytes != Messages.ReadKeys.WHOLE;
+            boolean longScan = from - first >= MAX_SCAN_ROWS && !withLosers;
             if (bytes >= maxBytes || longScan) {
               return new Stretch(pieces, seqs.seqAt(from));
             }

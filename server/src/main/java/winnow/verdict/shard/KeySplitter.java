@@ -4,7 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import winnow.base.host.Loop;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
@@ -16,12 +20,17 @@ import winnow.cluster.ledger.Round;
 final class KeySplitter {
   private static final int PART_ROWS = 2 * KeyReader.CHUNK_ROWS;
 
+  /** A slice travels in one message, which must fit in the heap of the smallest node. */
+  private static final long MAX_SLICE_BYTES = 10 << 20;
+
+  private final long roundBytes;
   private final KeyReader reader;
   private final List<Loop> helpers = new ArrayList<>();
   private int turn;
 
   KeySplitter(ShardContext context, KeyReader reader) {
     this.reader = reader;
+    this.roundBytes = 2 * context.tuning().inboxBytes();
     int threads = context.tuning().threads();
     int count = Math.clamp(context.host().cores() / 3, Math.ceilDiv(threads, 2), threads);
     for (int i = 0; i < count; i++) {
@@ -29,12 +38,27 @@ final class KeySplitter {
     }
   }
 
-  /** The keys of a slice, packed for each crew of a layout. */
+  /** How many bytes the slices that are sent together may have. */
+  AtomicLong newAllowance() {
+    return new AtomicLong(roundBytes);
+  }
+
+  /** The keys of a slice, packed for each crew of a layout. It fails if they are too many bytes. */
   CompletableFuture<List<List<byte[]>>> split(
-      LedgerState state, Round.Slice slice, Extent extent, KeyLayout layout) {
+      LedgerState state, Round.Slice slice, Extent extent, KeyLayout layout, AtomicLong allowance) {
+    if (allowance.get() < 0) {
+      return CompletableFuture.failedFuture(tooLarge());
+    }
+    AtomicLong sliceBytes = new AtomicLong();
+    LongConsumer packed =
+        bytes -> {
+          if (allowance.addAndGet(-bytes) < 0 || sliceBytes.addAndGet(bytes) > MAX_SLICE_BYTES) {
+            throw tooLarge();
+          }
+        };
     if (slice.rows() <= PART_ROWS) {
       return CompletableFuture.supplyAsync(
-          () -> reader.split(state, slice, slice.from(), slice.to(), extent, layout),
+          () -> reader.split(state, slice, slice.from(), slice.to(), extent, layout, packed),
           Runnable::run);
     }
     int partRows = Math.max(PART_ROWS, Math.ceilDiv(slice.rows(), helpers.size()));
@@ -45,10 +69,17 @@ final class KeySplitter {
       int end = to;
       turn = (turn + 1) % helpers.size();
       var part =
-          helpers.get(turn).submit(() -> reader.split(state, slice, first, end, extent, layout));
+          helpers
+              .get(turn)
+              .submit(() -> reader.split(state, slice, first, end, extent, layout, packed));
       whole = whole == null ? part : whole.thenCombine(part, KeySplitter::join);
     }
     return Objects.requireNonNull(whole);
+  }
+
+  private static WinnowException tooLarge() {
+    return new WinnowException(
+        SqlState.LIMIT_EXCEEDED, "they are too many, so their shards will ask for them in steps");
   }
 
   private static List<List<byte[]>> join(List<List<byte[]>> earlier, List<List<byte[]>> later) {

@@ -40,7 +40,11 @@ final class KeySupply {
         .ledger()
         .await(state -> state.index() >= request.ledgerIndex(), LEDGER_LAG_MILLIS)
         .thenApplyAsync(
-            state -> reader.read(state, request.span(), request.range(), request.maxBytes()),
+            state ->
+                request.stepBytes() > 0
+                    ? reader.readWithLosers(
+                        state, request.span(), request.range(), request.stepBytes())
+                    : reader.read(state, request.span(), request.range(), request.maxBytes()),
             request.maxBytes() == ReadKeys.WHOLE ? urgent : bulk);
   }
 

@@ -112,15 +112,20 @@ final class Messages {
    * @param versioned whether the last of them is a version
    */
   record Span(
-      long table, long extent, List<Integer> key, boolean versioned, long firstSeq, long endSeq) {}
+      long table, long extent, List<Integer> key, boolean versioned, long firstSeq, long endSeq) {
+    Span from(long seq) {
+      return new Span(table, extent, key, versioned, seq, endSeq);
+    }
+  }
 
   /**
    * Asks a holder for the keys of a span that fall in a range.
    *
    * @param ledgerIndex an entry by which the span was numbered
    * @param maxBytes about where the answer may stop short; {@link #WHOLE} for an overdue slice
+   * @param stepBytes if not 0, about where the answer for an overdue slice may stop short
    */
-  record ReadKeys(long ledgerIndex, Span span, HashRange range, long maxBytes)
+  record ReadKeys(long ledgerIndex, Span span, HashRange range, long maxBytes, long stepBytes)
       implements Request<Stretch> {
     static final long WHOLE = Long.MAX_VALUE;
 

@@ -143,7 +143,7 @@ final class RawKeys {
     Span all = cursor.source.span();
     Span rest =
         new Span(all.table(), all.extent(), all.key(), all.versioned(), cursor.readUntil, endSeq);
-    ReadKeys request = new ReadKeys(state.index(), rest, range, cursor.readBytes);
+    ReadKeys request = new ReadKeys(state.index(), rest, range, cursor.readBytes, 0);
     return CatchUp.firstOf(
         context,
         context.byPromise(context.ledger().state(), cursor.source.holders()),

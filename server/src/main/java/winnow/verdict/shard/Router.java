@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Loop;
-import winnow.base.host.Network;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Order;
@@ -176,12 +175,8 @@ final class Router {
     List<Consignment> packed = new ArrayList<>();
     long bytes = 0;
     for (Consignment each : consignments) {
-      long size = each.sizeBytes();
-      if (size > Network.MAX_MESSAGE_BYTES / 2) {
-        continue; // Its shards ask for it, a range at a time.
-      }
       packed.add(each);
-      bytes += size;
+      bytes += each.sizeBytes();
       if (bytes >= PARCEL_BYTES) {
         context.network().send(hop, new Parcel(packed));
         packed = new ArrayList<>();

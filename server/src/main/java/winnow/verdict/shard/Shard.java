@@ -1,7 +1,6 @@
 package winnow.verdict.shard;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +23,9 @@ import winnow.verdict.round.Report;
 import winnow.verdict.shard.SliceInbox.Arrivals;
 
 /**
- * This node's copy of one range, whose bounds never change. It judges rounds in order once it has
- * every slice, and catches up over covered rounds that it has no keys for. It lives on the
- * context's loop.
+ * This node's copy of one range, whose bounds never change. It judges rounds in order, large ones
+ * in steps, and catches up over covered rounds that it has no keys for. It lives on the context's
+ * loop.
  */
 final class Shard {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
@@ -38,6 +37,9 @@ final class Shard {
 
   /** After this many overdue times, a covered round is fetched from a sibling instead. */
   private static final int PATIENCE = 3;
+
+  /** A copy that is more rows behind is being rebuilt or catching up, and is not waited for. */
+  private static final long AWAITED_ROWS = 1 << 18;
 
   /** What a shard is for. */
   enum Role {
@@ -70,7 +72,23 @@ final class Shard {
     }
   }
 
-  private record Work(Round round, List<HeldKeys> pieces) {}
+  /** What one index has made of a round so far. Only the judging thread changes it. */
+  private static final class Answer {
+    final Round round;
+    final RoaringBitmap losers = new RoaringBitmap();
+    int rows;
+
+    Answer(Round round) {
+      this.round = round;
+    }
+  }
+
+  /** A round's next keys, and whether they are its last. */
+  private record Work(Answer answer, List<HeldKeys> pieces, boolean ends) {
+    Round round() {
+      return answer.round;
+    }
+  }
 
   final Name name;
   final IndexManager indexManager;
@@ -90,6 +108,9 @@ final class Shard {
 
   /** Every round before this number is answered, being judged, or covered and in the index. */
   private long next;
+
+  /** Of the round that the current index has judged in part, if any. */
+  private @Nullable Answer begun;
 
   private boolean filled;
   private boolean fetching;
@@ -160,12 +181,27 @@ final class Shard {
     return role == Role.SERVING && filled && indexManager.index() == current;
   }
 
+  /**
+   * Whether to wait for it to judge the uncovered round that begins at this number. A dispute is
+   * worth any wait, since the faulty copy may be the first to be rebuilt.
+   */
+  boolean willAnswer(LedgerState state, long firstSeq) {
+    KeyIndex index = indexManager.index();
+    Arrivals asked = inbox.at(firstSeq);
+    return !indexManager.hasFailingDisk()
+        && (asked == null || judges(state, asked.round))
+        && (index == null
+            || catchUp.isInDispute(state)
+            || state.watermark() - index.judged() <= AWAITED_ROWS);
+  }
+
   /** Starts again from nothing, unless it has since it gave the answer. */
   void outvoted(LedgerState state, long round) {
     if (round >= emptiedAtRound) {
       LOG.error("key shard {} was outvoted in round {}, and will be rebuilt", name.stem(), round);
       emptiedAtRound = state.order().nextRound();
       indexManager.empty();
+      catchUp.distrustSiblingsUntilCovered(round);
       context.reports().withdrawVerdicts(range.from(), range.to());
       Distrust.raiseOnSupersessions(context.ledger(), context.loop());
     }
@@ -178,6 +214,7 @@ final class Shard {
     if (index != current) {
       current = index;
       next = 0;
+      begun = null;
       filled = false;
       caughtUpUntilMillis = Long.MIN_VALUE;
       learnedUntilMillis = Long.MIN_VALUE;
@@ -205,13 +242,18 @@ final class Shard {
     while (head != null
         && batch.size() < MAX_BATCH_ROUNDS
         && rows < MAX_BATCH_ROWS
-        && judges(state, head.round)
-        && head.isComplete(range)) {
-      List<HeldKeys> pieces = head.take(range);
-      for (HeldKeys piece : pieces) {
+        && judges(state, head.round)) {
+      Work work = takeWork(head);
+      if (work == null) {
+        break;
+      }
+      for (HeldKeys piece : work.pieces) {
         rows += piece.rows();
       }
-      batch.add(new Work(head.round, pieces));
+      batch.add(work);
+      if (!work.ends) {
+        break;
+      }
       next = head.round.endSeq();
       head = inbox.at(next);
     }
@@ -220,6 +262,22 @@ final class Shard {
     } else if (next < state.watermark() && !isExpected(state, head)) {
       fetch(state, index);
     }
+  }
+
+  /** The rest of a round's keys, or its next ones if many have arrived. */
+  private @Nullable Work takeWork(Arrivals arrivals) {
+    RangeKeys keys = arrivals.keysOf(range);
+    Answer answer = begun;
+    if (answer == null || answer.round.number() != arrivals.round.number()) {
+      keys.rewind();
+      answer = new Answer(arrivals.round);
+    }
+    boolean ends = keys.isComplete();
+    if (!ends && (keys.bytes() < context.tuning().judgingStepBytes() || !keys.hasKeysBeforeGap())) {
+      return null;
+    }
+    begun = ends ? null : answer;
+    return new Work(answer, keys.take(), ends);
   }
 
   /** On the overlay, keys that a whole later round has overtaken are most likely lost. */
@@ -252,53 +310,53 @@ final class Shard {
   private void judge(KeyIndex index, List<Work> batch) {
     List<HeldKeys> pieces = new ArrayList<>();
     batch.forEach(work -> pieces.addAll(work.pieces));
-    RoaringBitmap[] losers = new RoaringBitmap[batch.size()];
-    Arrays.setAll(losers, _ -> new RoaringBitmap());
     int[] at = {0};
     LongConsumer lose =
         seq -> {
-          while (seq >= batch.get(at[0]).round.endSeq()) {
+          while (seq >= batch.get(at[0]).round().endSeq()) {
             at[0]++;
           }
-          while (seq < batch.get(at[0]).round.firstSeq()) {
+          while (seq < batch.get(at[0]).round().firstSeq()) {
             at[0]--;
           }
-          losers[at[0]].add((int) (seq - batch.get(at[0]).round.firstSeq()));
+          batch.get(at[0]).answer.losers.add((int) (seq - batch.get(at[0]).round().firstSeq()));
         };
     for (long table : index.judge(pieces, lose)) {
       LedgerState state = context.ledger().state();
       if (!Shards.isDropped(state, table)
-          && batch.getFirst().round.firstSeq() >= SpentKeys.endSeq(state, table)) {
+          && batch.getFirst().round().firstSeq() >= SpentKeys.endSeq(state, table)) {
         throw new WinnowException(
             SqlState.DATA_CORRUPTED,
-            "the index differs from the rounds up to " + batch.getLast().round.number());
+            "the index differs from the rounds up to " + batch.getLast().round().number());
       }
     }
-    index.advance(batch.getLast().round.endSeq());
-    for (int i = 0; i < losers.length && indexManager.index() == index; i++) {
-      if (!SpentKeys.mayBeIn(context.ledger().state(), batch.get(i).round)) {
-        report(index, batch.get(i), losers[i]);
+    for (Work work : batch) {
+      for (HeldKeys piece : work.pieces) {
+        work.answer.rows += piece.rows();
+      }
+      if (work.ends) {
+        index.advance(work.round().endSeq());
+        if (indexManager.index() == index
+            && !SpentKeys.mayBeIn(context.ledger().state(), work.round())) {
+          report(index, work.answer);
+        }
       }
     }
   }
 
-  private void report(KeyIndex index, Work work, RoaringBitmap losers) {
-    int rows = 0;
-    for (HeldKeys piece : work.pieces) {
-      rows += piece.rows();
-    }
-    losers.runOptimize();
+  private void report(KeyIndex index, Answer answer) {
+    answer.losers.runOptimize();
     context
         .reports()
         .submit(
             new Report.Verdict(
                 context.self(),
-                work.round.number(),
+                answer.round.number(),
                 range.from(),
                 range.to(),
-                rows,
-                losers,
-                index.supersessionDigest(work.round.firstSeq(), work.round.endSeq())));
+                answer.rows,
+                answer.losers,
+                index.supersessionDigest(answer.round.firstSeq(), answer.round.endSeq())));
   }
 
   private void fetch(LedgerState state, KeyIndex index) {

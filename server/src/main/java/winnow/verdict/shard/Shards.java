@@ -24,6 +24,7 @@ import winnow.verdict.index.IndexFiles;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
 import winnow.verdict.round.Outvoted;
+import winnow.verdict.round.WillAnswer;
 import winnow.verdict.shard.Messages.Delivery;
 import winnow.verdict.shard.Messages.Progress;
 import winnow.verdict.shard.Shard.Role;
@@ -77,6 +78,12 @@ final class Shards {
             Outvoted.class,
             context.loop(),
             (_, order) -> CompletableFuture.completedFuture(outvoted(order)));
+    context
+        .network()
+        .serve(
+            WillAnswer.class,
+            context.loop(),
+            (_, question) -> CompletableFuture.completedFuture(willAnswer(question)));
     context.loop().every(TICK_MILLIS, this::tick);
     context.loop().every(lookMillis(), this::weighLags);
   }
@@ -198,6 +205,14 @@ final class Shards {
     }
     stepSoon();
     return hash != null;
+  }
+
+  /** A node that has yet to hear of the round may not know its shards either. */
+  private boolean willAnswer(WillAnswer question) {
+    Shard shard = find(new HashRange(question.hashFrom(), question.hashTo()), Role.SERVING);
+    return shard == null
+        ? state.order().sealed() <= question.firstSeq()
+        : shard.willAnswer(state, question.firstSeq());
   }
 
   /** Many events that are queued together share one step. */

@@ -211,13 +211,14 @@ final class Shuffle {
     Map<Integer, List<Item>> bySlice = new TreeMap<>();
     items.forEach(item -> bySlice.computeIfAbsent(item.slice, _ -> new ArrayList<>()).add(item));
     Map<Integer, List<Consignment>> ready = new TreeMap<>();
+    var allowance = splitter.newAllowance();
     for (List<Item> ofSlice : bySlice.values()) {
       Round.Slice slice = bill.round.slices().get(ofSlice.getFirst().slice);
       Extent extent = state.extents().unfrozen().get(slice.extent());
       if (extent == null) {
         continue;
       }
-      var split = splitter.split(state, slice, extent, bill.layout);
+      var split = splitter.split(state, slice, extent, bill.layout, allowance);
       if (split.state() == Future.State.SUCCESS) {
         consign(bill.round, ofSlice, split.resultNow(), ready);
       } else {

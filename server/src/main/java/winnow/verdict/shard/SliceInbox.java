@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import winnow.cluster.ledger.Round;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.HeldKeys;
 import winnow.verdict.index.KeyPack;
-import winnow.verdict.index.KeyPiece;
 import winnow.verdict.shard.Messages.Delivery;
 import winnow.verdict.shard.Messages.Part;
 
@@ -42,10 +40,10 @@ final class SliceInbox {
   final class Arrivals {
     final Round round;
     final long seenMillis;
-    private final Map<Long, Slots> byRange = new HashMap<>();
+    private final Map<Long, RangeKeys> byRange = new HashMap<>();
 
     /** By position in the key map, of the ranges that this node is a copy of in the round. */
-    private final Map<Integer, Slots> own = new HashMap<>();
+    private final Map<Integer, RangeKeys> own = new HashMap<>();
 
     private final BitSet delivered = new BitSet();
     private long heldBytes;
@@ -60,12 +58,12 @@ final class SliceInbox {
       }
     }
 
-    boolean has(HashRange range, int slice) {
-      return of(range.from()).present.get(slice);
+    RangeKeys keysOf(HashRange range) {
+      return of(range.from());
     }
 
     boolean isComplete(HashRange range) {
-      return of(range.from()).present.cardinality() == round.slices().size();
+      return keysOf(range).isComplete();
     }
 
     /** Whether a slice should have been delivered to this node, and has not been. */
@@ -78,27 +76,9 @@ final class SliceInbox {
       return awaits(slice) && round.number() > lastRefusedRound;
     }
 
-    /** Adds all of a slice's keys in a range, unless they are here already. */
-    void put(HashRange range, int slice, List<KeyPiece> pieces) {
-      Slots slots = of(range.from());
-      if (rounds.get(round.firstSeq()) == this && !slots.present.get(slice)) {
-        slots.present.set(slice);
-        pieces.forEach(piece -> hold(slots, piece));
-      }
-    }
-
-    /** Removes a complete range's keys, and returns them in sequence order. */
-    List<HeldKeys> take(HashRange range) {
-      if (!isComplete(range)) {
-        throw new IllegalStateException("round " + round.number() + " lacks a slice");
-      }
-      Slots slots = of(range.from());
-      List<HeldKeys> pieces = slots.pieces;
-      slots.pieces = new ArrayList<>(0);
-      slots.present.clear();
-      pieces.sort(Comparator.comparingLong(HeldKeys::position));
-      pieces.forEach(piece -> count(-piece.sizeBytes()));
-      return pieces;
+    /** Whether the inbox still has it. No keys may be added otherwise. */
+    boolean isKept() {
+      return rounds.get(round.firstSeq()) == this;
     }
 
     private void put(Delivery delivery) {
@@ -108,38 +88,24 @@ final class SliceInbox {
       delivered.set(delivery.slice());
       Round.Slice slice = round.slices().get(delivery.slice());
       ObjIntConsumer<HeldKeys> keep =
-          (keys, range) -> {
-            Slots slots = requireNonNull(own.get(range), "keys for another node's range");
-            if (!slots.present.get(delivery.slice())) {
-              hold(slots, keys);
-            }
-          };
+          (keys, range) ->
+              requireNonNull(own.get(range), "keys for another node's range")
+                  .deliver(delivery.slice(), keys);
       for (Part part : delivery.parts()) {
         KeyPack.open(
             part.pack(), slice.table(), slice.extent(), slice.firstSeq() - slice.from(), keep);
       }
-      own.values().forEach(slots -> slots.present.set(delivery.slice()));
+      own.values().forEach(keys -> keys.endDelivery(delivery.slice()));
     }
 
-    private Slots of(long hashFrom) {
-      return byRange.computeIfAbsent(hashFrom, _ -> new Slots());
-    }
-
-    private void hold(Slots slots, HeldKeys piece) {
-      slots.pieces.add(piece);
-      count(piece.sizeBytes());
+    private RangeKeys of(long hashFrom) {
+      return byRange.computeIfAbsent(hashFrom, _ -> new RangeKeys(round, this::count));
     }
 
     private void count(long change) {
       heldBytes += change;
       bytes += change;
     }
-  }
-
-  /** One range's keys of one round, and the slices that are here, with keys or without. */
-  private static final class Slots {
-    final BitSet present = new BitSet();
-    List<HeldKeys> pieces = new ArrayList<>();
   }
 
   private final ShardContext context;
@@ -225,7 +191,7 @@ final class SliceInbox {
     while (!hasRoom() && oldestCovered() != null) {
       forgetOldest();
     }
-    if (!hasRoom()) {
+    if (!hasRoom() || delivery.sizeBytes() > context.tuning().inboxBytes()) {
       lastRefusedRound = Math.max(lastRefusedRound, delivery.round());
       return;
     }

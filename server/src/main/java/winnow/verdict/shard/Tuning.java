@@ -64,6 +64,11 @@ record Tuning(
     return new Budget(total - reserve, reserve);
   }
 
+  /** A copy that holds so many bytes of a round's keys judges those before it asks for more. */
+  long judgingStepBytes() {
+    return 2 * stretchBytes();
+  }
+
   /** How many bytes of keys a copy that is catching up asks for at once. */
   long stretchBytes() {
     return Math.clamp(inboxBytes / 16, 4 << 10, 2 << 20);

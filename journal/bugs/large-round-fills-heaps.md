@@ -1,0 +1,18 @@
+# A round with many bytes of keys ended nodes, again at each start
+
+**Found by** the core tester (a model).
+
+**How it showed.** One COPY with 47 MB of keys ended both `256m` nodes beside one of `2g`. So did 90 commits at once with 2.7 MB of keys each, on three of `256m`.
+
+**Cause.** Senders packed whole slices, and a shard gathered all its keys of a round before it judged any. Only the writer's and the leader's heaps limited a round,
+and nothing limited the sum of its transactions.
+
+**Fix.** No node needs a whole round in its heap. A holder gives up sending what is too large, and an inbox refuses it. The shard then asks for bounded parts,
+and judges up to the first gap before it asks for more. The bound is a hint, which a holder of 0.6.0 ignores.
+
+**Test.** `LargeRoundTest`. Both cases of `itsKeysAreReadNoFasterThanTheyAreJudged` failed without the fix.
+
+**Not chosen.** Limiting rounds by the smallest heap would not help with a round that is already in the ledger, or a node that restarts with less memory.
+
+**Cost.** Such a round waits up to 2.75 s before shards ask, and its keys are read once for each copy of each range.
+A transaction that shows in parts now puts at most 8 MiB of keys into a round, and not 32.

@@ -1,0 +1,19 @@
+# One faulty copy of a key shard decided a verdict
+
+**Found by** the simulator, and listed as a known issue of 0.6.0.
+
+**How it showed.** A copy that called a new key a duplicate, and answered first, got the row excluded. With one other copy left there was no alarm.
+
+**Cause.** The first answer for a range covered the round. Also, two tied copies were both emptied, and the quicker could refill itself from the faulty one.
+
+**Fix.** A verdict takes two copies that agree. A lone answer counts only while every other copy's node is down, does not respond, or tells the leader
+that its copy is missing, far behind or on a failing disk. An emptied copy reads only raw rows while the disputed round is open, and its answers to later rounds are withdrawn.
+Second answers used to be ignored in a round with a dropped table. Now they are compared on the other tables' rows.
+
+**Test.** `WrongVerdictTest`. The four cases of a wrong first answer, and that of a tied copy, failed without the fix.
+
+**Wrong turns.** The leader first waited 50 ms before it asked the silent copies, which `SequencerTest` showed to delay a lone copy's round. Only a large cluster's leader waits now.
+A time limit on the second answer was not chosen, since a faulty copy may well be the fastest.
+
+**Cost.** A round takes as long as each range's second fastest copy. That was not measured. On two nodes a paused copy holds the watermark for about 2 s.
+The question is a new message, so until the upgrade is finalized the leader waits for a second copy while any other's node is up.
