@@ -43,6 +43,9 @@ final class Placer {
 
     private static final int GROWTH = 4;
 
+    /** A shunning lasts at least this long after the node was last seen to lag. */
+    private static final long AFTER_LAG_MILLIS = 1000;
+
     private final long periodMillis;
     private final Map<Integer, Strike> strikes = new HashMap<>();
 
@@ -64,6 +67,12 @@ final class Placer {
     /** None if many have fallen behind, together or in turn: then the cluster is overloaded. */
     Set<Integer> shunned(Cluster cluster, long nowMillis) {
       strikes.values().removeIf(strike -> strike.untilMillis + MEMORY_MILLIS < nowMillis);
+      strikes.replaceAll(
+          (node, strike) ->
+              strike.untilMillis >= nowMillis && cluster.lags(node) && !cluster.isRestarting(node)
+                  ? new Strike(
+                      strike.shunMillis, Math.max(strike.untilMillis, nowMillis + AFTER_LAG_MILLIS))
+                  : strike);
       return strikes.isEmpty() || Absences.isWidespread(cluster, strikes.size())
           ? Set.of()
           : Set.copyOf(
