@@ -1,7 +1,7 @@
 package winnow.verdict.shard;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Loop;
 
@@ -14,7 +14,7 @@ final class OwnAnswers {
 
   final Loop loop;
   private final ShardContext context;
-  private final SequencedMap<CompletableFuture<?>, Long> sinceMillis = new LinkedHashMap<>();
+  private final Deque<Long> sinceMillis = new ArrayDeque<>();
 
   OwnAnswers(ShardContext context, String loopName) {
     this.context = context;
@@ -22,14 +22,14 @@ final class OwnAnswers {
   }
 
   <T> CompletableFuture<T> await(CompletableFuture<T> answer) {
-    sinceMillis.put(answer, context.now());
-    var _ = answer.whenCompleteAsync((_, _) -> sinceMillis.remove(answer), loop);
+    long now = context.now();
+    sinceMillis.add(now);
+    var _ = answer.whenCompleteAsync((_, _) -> sinceMillis.remove(now), loop);
     return answer;
   }
 
   /** Whether one has taken so long that other copies should be asked first. */
   boolean areStuck() {
-    return !sinceMillis.isEmpty()
-        && context.now() - sinceMillis.firstEntry().getValue() > STUCK_MILLIS;
+    return !sinceMillis.isEmpty() && context.now() - sinceMillis.getFirst() > STUCK_MILLIS;
   }
 }
