@@ -217,6 +217,21 @@ class OffsetAccountingTest {
   }
 
   @Test
+  void aRetryReadsARejectedTableThatWasMadeAgain() throws Exception {
+    broker.createTopic("remade", 1);
+    send(new ProducerRecord<>("remade", "{\"id\":1,\"fee\":1}"));
+    execute(db, "CREATE TABLE remade_rejected (id int PRIMARY KEY)");
+    execute(db, "INSERT INTO remade_rejected VALUES (1)");
+    execute(db, "DROP TABLE remade_rejected");
+    subscribe("remade", "remade", "consumers 1");
+    await(() -> broker.committed(group("remade")), 1L);
+
+    retry("remade", "unknown_fields skip");
+
+    assertThat(idsUpTo("remade", 1)).isEqualTo("1");
+  }
+
+  @Test
   void aRejectedMessageGetsItsRowPastAnExpiredOneAndOneWithAnotherKey() throws Exception {
     for (String key : List.of("expires", "A", "B")) {
       broker.createTopic("hidden", 1);

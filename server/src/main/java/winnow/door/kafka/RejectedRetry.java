@@ -31,6 +31,7 @@ import winnow.door.session.Sessions;
 import winnow.door.session.definition.RejectionTables;
 import winnow.door.session.definition.Subscription;
 import winnow.door.session.syntax.Statement;
+import winnow.query.engine.QueryEngine;
 
 /**
  * One RETRY REJECTED: reads the messages in {@code NAME_rejected} again. Each one's outcome goes to
@@ -72,7 +73,9 @@ final class RejectedRetry {
   /** Returns how many rows it stored. */
   long run() {
     long stored = 0;
-    try (Session reader = subscription.open(sessions, Map.of("winnow.fresh", "on"))) {
+    try (Session reader =
+        subscription.open(
+            sessions, Map.of("winnow.fresh", "on", QueryEngine.CHECK_POSITIONS, "off"))) {
       Portal[] waiting = new Portal[1];
       @Nullable Batch[] next = new Batch[1];
       reader.run(
@@ -126,16 +129,10 @@ final class RejectedRetry {
             Rejections.MAX_KEPT_BYTES,
             FetchedMessages.TOO_LARGE.replace("%s", "%"),
             Rejections.digestSql(rejected),
-            firstOwnSeq(catalog, rejected),
+            RejectionTables.firstSeq(subscription),
             Identifiers.quote(retried.name()),
-            firstOwnSeq(catalog, retried),
+            RejectionTables.firstSeq(subscription),
             Instant.EPOCH.plus(subscription.retryMicros(), ChronoUnit.MICROS));
-  }
-
-  /** A query is refused if its bound lies between 0 and the table's floor. */
-  private long firstOwnSeq(Catalog catalog, Table table) {
-    long first = RejectionTables.firstSeq(subscription);
-    return first > catalog.floorOf(table.id()).seq() ? first : 0;
   }
 
   private void hold(Batch batch, int row) {
