@@ -105,6 +105,11 @@ public final class Segment implements Rows, AutoCloseable {
     return in.isStub();
   }
 
+  /** How far its table must be freed for this file to be a whole copy: 0 unless it is a stub. */
+  public long stubEnd() {
+    return isStub() ? seqs().seqAt(rows() - 1) + 1 : 0;
+  }
+
   /** Writes its stub to an empty file, which the caller checks, syncs and closes. */
   public void writeStub(List<Integer> key, DiskFile stub) {
     List<Chunk> indexes = footer.columns();

@@ -97,7 +97,9 @@ final class Download {
         return;
       }
       if (order.file.segment()) {
-        SharedFile.verifySegment(target.reopen(), order.file);
+        long stubEnd = SharedFile.verifySegment(target.reopen(), order.file);
+        // This shows no damage, since the source may know of an expiry before this node does.
+        shelf.requireFreed(order.file, stubEnd, SqlState.UNAVAILABLE);
       } else {
         origins.note(order.file.extent());
       }

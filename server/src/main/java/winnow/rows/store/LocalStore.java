@@ -11,6 +11,7 @@ import winnow.base.host.Setting;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Holding;
@@ -52,7 +53,13 @@ public final class LocalStore implements Store {
     LogOrigins origins = LogOrigins.sift(host.disk(), ledger);
     int maxOpen = host.settings().getInt(Setting.STORE_OPEN_SEGMENTS);
     this.shelf =
-        new Shelf(host.disk(), new OpenSegments(maxOpen, HeapShare.OPEN_SEGMENTS.of(host)));
+        new Shelf(
+            host.disk(),
+            new OpenSegments(maxOpen, HeapShare.OPEN_SEGMENTS.of(host)),
+            table -> freed(ledger.state().catalog(), table));
+    if (host.settings().getLong(Setting.LEDGER_ACCEPT_DAMAGE) != 0) {
+      shelf.findStubsOfLiveRows();
+    }
     this.health = DiskHealth.start(host, ledger);
     this.transfers = Transfers.start(host, shelf, origins, health);
     Appender.start(host, shelf, origins, health);
@@ -65,6 +72,10 @@ public final class LocalStore implements Store {
 
   public static LocalStore start(Host host, Ledger ledger) {
     return new LocalStore(host, ledger);
+  }
+
+  private static long freed(Catalog catalog, long table) {
+    return catalog.table(table) == null ? Long.MAX_VALUE : catalog.floorOf(table).freed();
   }
 
   public Shelf shelf() {

@@ -105,11 +105,12 @@ final class SharedFile {
     }
   }
 
-  /** Checks every byte of a segment, and closes the file. */
-  static void verifySegment(DiskFile file, FileId id) {
+  /** Checks every byte of a segment, and closes the file. Returns its {@link Segment#stubEnd}. */
+  static long verifySegment(DiskFile file, FileId id) {
     try (file;
         Segment segment = expected(Segment.openUnmapped(file), id)) {
       Chore.run(segment::verify);
+      return segment.stubEnd();
     }
   }
 

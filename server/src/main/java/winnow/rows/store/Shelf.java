@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class Shelf {
   private static final Pattern NO_SPACE = Pattern.compile("No space left|quota exceeded");
 
   private final Disk disk;
+  private final LongUnaryOperator freed;
   private final Spares spares;
   private final ComparedFiles compared;
   private final OpenSegments openSegments;
@@ -55,7 +57,11 @@ public final class Shelf {
   private final Queue<FileId> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicLong drafts = new AtomicLong();
 
-  Shelf(Disk disk, OpenSegments openSegments) {
+  /**
+   * @param freed gives the number below which a table's segments may be stubs
+   */
+  Shelf(Disk disk, OpenSegments openSegments, LongUnaryOperator freed) {
+    this.freed = freed;
     this.openSegments = openSegments;
     this.disk = disk;
     this.spares = new Spares(disk);
@@ -299,7 +305,7 @@ public final class Shelf {
     try (DiskFile file = open.apply(id.path())) {
       long size = file.size();
       if (id.segment()) {
-        SharedFile.verifySegment(file, id);
+        requireFreed(id, SharedFile.verifySegment(file, id), SqlState.DATA_CORRUPTED);
       } else {
         Chore.run(() -> ExtentLog.recover(id.extent(), file).verify(rows));
       }
@@ -307,6 +313,25 @@ public final class Shelf {
     } catch (WinnowException | UncheckedIOException failure) {
       blame(id, failure);
       return 0;
+    }
+  }
+
+  /** Marks the stubs of rows that are live again, since the ledger has lost their expiry. */
+  void findStubsOfLiveRows() {
+    for (FileId id = segments.after(null); id != null; id = segments.after(id)) {
+      try (DiskFile file = disk.open(id.path());
+          Segment segment = Segment.openUnmapped(file)) {
+        requireFreed(id, segment.stubEnd(), SqlState.DATA_CORRUPTED);
+      } catch (WinnowException | UncheckedIOException failure) {
+        blame(id, failure);
+      }
+    }
+  }
+
+  /** A stub has its segment's name and checksum, but is no copy of rows that have not expired. */
+  void requireFreed(FileId id, long stubEnd, SqlState otherwise) {
+    if (stubEnd > freed.applyAsLong(id.table())) {
+      throw new WinnowException(otherwise, "this copy has only the keys of rows that are live");
     }
   }
 

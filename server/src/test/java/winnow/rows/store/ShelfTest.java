@@ -41,7 +41,7 @@ class ShelfTest {
     "Input/output error,false"
   })
   void aShortageIsNotTakenForDamage(String reason, boolean staysSound) {
-    Shelf shelf = new Shelf(refusingDisk(), new OpenSegments(2, Long.MAX_VALUE));
+    Shelf shelf = new Shelf(refusingDisk(), new OpenSegments(2, Long.MAX_VALUE), _ -> 0);
     FileId id = install(shelf, 1);
 
     refusal = reason;
@@ -54,7 +54,7 @@ class ShelfTest {
 
   @Test
   void aLogThatCannotBeLookedUpIsNotReplacedByAnEmptyOne() throws IOException {
-    Shelf shelf = new Shelf(new LocalDisk(folder), new OpenSegments(2, Long.MAX_VALUE));
+    Shelf shelf = new Shelf(new LocalDisk(folder), new OpenSegments(2, Long.MAX_VALUE), _ -> 0);
     FileId id = FileId.log(1, 7);
     Path log = folder.resolve(id.path());
     Files.createDirectories(log.getParent());
@@ -66,7 +66,7 @@ class ShelfTest {
 
   @Test
   void segmentsThatAreNotInUseAreClosedAsOthersAreOpened() {
-    Shelf shelf = new Shelf(new LocalDisk(folder), new OpenSegments(2, Long.MAX_VALUE));
+    Shelf shelf = new Shelf(new LocalDisk(folder), new OpenSegments(2, Long.MAX_VALUE), _ -> 0);
     List<Rows> opened = new ArrayList<>();
     try (SharedFile.Lease kept = shelf.lease(install(shelf, 0))) {
       for (int extent = 1; extent <= 20; extent++) {
@@ -83,7 +83,8 @@ class ShelfTest {
   @Test
   void wideSegmentsAreClosedOnceTheColumnsThatWereReadFillTheBudget() {
     int columns = 1000;
-    Shelf shelf = new Shelf(new LocalDisk(folder), new OpenSegments(2048, 3L * 300 * columns));
+    Shelf shelf =
+        new Shelf(new LocalDisk(folder), new OpenSegments(2048, 3L * 300 * columns), _ -> 0);
     List<Rows> opened = new ArrayList<>();
     for (int extent = 1; extent <= 12; extent++) {
       try (SharedFile.Lease lease = shelf.lease(install(shelf, extent, columns))) {
