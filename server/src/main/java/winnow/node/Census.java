@@ -1,5 +1,6 @@
 package winnow.node;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Request;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
+import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.repair.Redundancy;
@@ -31,16 +33,33 @@ public final class Census {
    * @param lackedExtents null while it has yet to compare its files with the ledger
    * @param lackedRanges its copies of key ranges that have yet to reach the watermark
    * @param lostTables those with rows that it lacks, and that no other holder has either
+   * @param unreached the members that it cannot reach, if it was asked to try some
    */
   public record Stock(
-      boolean canVote, @Nullable Integer lackedExtents, int lackedRanges, List<Long> lostTables) {
+      boolean canVote,
+      @Nullable Integer lackedExtents,
+      int lackedRanges,
+      List<Long> lostTables,
+      List<Integer> unreached) {
+    Stock(
+        boolean canVote, @Nullable Integer lackedExtents, int lackedRanges, List<Long> lostTables) {
+      this(canVote, lackedExtents, lackedRanges, lostTables, List.of());
+    }
+
+    Stock cutOffFrom(List<Integer> members) {
+      return new Stock(canVote, lackedExtents, lackedRanges, lostTables, members);
+    }
+
     /** Whether a node that has started is ready for its share of the work. */
     boolean hasCaughtUp(boolean isVoter) {
       return (canVote || !isVoter) && lackedExtents != null && lackedRanges == 0;
     }
   }
 
-  record Ask() implements Request<Stock> {}
+  /**
+   * @param tryLinks whether the answer is to name the {@link Unreached} members
+   */
+  record Ask(boolean tryLinks) implements Request<Stock> {}
 
   private static final long ASK_MILLIS = 1000;
 
@@ -54,17 +73,31 @@ public final class Census {
     this.rangeCopies = rangeCopies;
   }
 
-  static void serve(Host host, Supplier<CompletableFuture<Stock>> stock) {
-    host.network().serve(Ask.class, Runnable::run, (_, _) -> stock.get());
+  static void serve(Host host, Ledger ledger, Supplier<CompletableFuture<Stock>> stock) {
+    host.network()
+        .serve(
+            Ask.class,
+            Runnable::run,
+            (_, ask) ->
+                ask.tryLinks
+                    ? stock
+                        .get()
+                        .thenCombine(
+                            Unreached.find(host, ledger.state().cluster()), Stock::cutOffFrom)
+                    : stock.get());
   }
 
   /** Asks those who are up in this state. It does not fail. */
   public static CompletableFuture<Census> take(Host host, LedgerState state) {
+    return take(host, state, new Ask(false), ASK_MILLIS);
+  }
+
+  private static CompletableFuture<Census> take(
+      Host host, LedgerState state, Ask ask, long millis) {
     Map<Integer, CompletableFuture<Stock>> calls = new TreeMap<>();
     for (int member : keepers(state)) {
       if (state.cluster().isUp(member)) {
-        calls.put(
-            member, host.network().call(member, new Ask(), host.patience().millis(ASK_MILLIS)));
+        calls.put(member, host.network().call(member, ask, host.patience().millis(millis)));
       }
     }
     return CompletableFuture.allOf(calls.values().toArray(CompletableFuture[]::new))
@@ -114,10 +147,13 @@ public final class Census {
   }
 
   /** Which nodes the others could do without. One that is restarting counts as gone already. */
-  StopCheck stopCheck() {
-    Map<Integer, Stock> staying = new TreeMap<>(stocks);
-    staying.keySet().removeIf(state.cluster()::isRestarting);
-    return new StopCheck(state, staying);
+  static CompletableFuture<StopCheck> stopCheck(Host host, LedgerState state) {
+    return take(host, state, new Ask(true), ASK_MILLIS + Unreached.TRY_MILLIS)
+        .thenApply(
+            census ->
+                new StopCheck(
+                    state,
+                    Maps.filterKeys(census.stocks, node -> !state.cluster().isRestarting(node))));
   }
 
   /** The tables with rows of which no holder has a sound copy. */

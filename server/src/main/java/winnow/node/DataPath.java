@@ -53,7 +53,7 @@ public record DataPath(
                             ranges,
                             repair.lostTables()));
     TableSizes.serve(host, ledger, store.shelf(), judging);
-    Census.serve(host, stock);
+    Census.serve(host, ledger, stock);
     return new DataPath(host, Writer.start(host, ledger, reports), store, judging, repair, stock);
   }
 }

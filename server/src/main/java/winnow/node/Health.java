@@ -47,10 +47,6 @@ final class Health {
       return outlook.serves() ? census.mayLose() : 0;
     }
 
-    List<StopCheck.Answer> stops() {
-      return census.stopCheck().answers(outlook.refusal());
-    }
-
     boolean isSettled() {
       return outlook.serves() && census.isSettled();
     }
@@ -110,6 +106,13 @@ final class Health {
   Coverage coverage(Catalog shown) {
     Outlook outlook = look();
     return new Coverage(outlook, WinnowException.await(Census.take(host, outlook.state())), shown);
+  }
+
+  /** Blocks while it asks the members, and they try their links. */
+  List<StopCheck.Answer> stops() {
+    Outlook outlook = look();
+    return WinnowException.await(Census.stopCheck(host, outlook.state()))
+        .answers(outlook.refusal());
   }
 
   long watermarkAgeMillis() {

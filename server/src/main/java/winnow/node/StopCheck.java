@@ -1,5 +1,8 @@
 package winnow.node;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.TreeMultimap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +41,7 @@ final class StopCheck {
   private final Cluster cluster;
   private final Map<Integer, Census.Stock> stocks;
   private final List<Need> needs = new ArrayList<>();
+  private final SetMultimap<Integer, Integer> cuts = TreeMultimap.create();
 
   /**
    * @param stocks of the nodes that can be relied on
@@ -45,6 +49,16 @@ final class StopCheck {
   StopCheck(LedgerState state, Map<Integer, Census.Stock> stocks) {
     this.stocks = stocks;
     cluster = state.cluster();
+    stocks.forEach(
+        (node, stock) -> {
+          for (int other : stock.unreached()) {
+            cuts.put(node, other);
+            // One that has not answered may be dead, and then has no service to lose.
+            if (stocks.containsKey(other)) {
+              cuts.put(other, node);
+            }
+          }
+        });
     List<Integer> voters = cluster.voters();
     needs.add(
         new Need(
@@ -120,6 +134,18 @@ final class StopCheck {
             .filter(need -> !need.isMetWithout(stopping))
             .map(Need::otherwise)
             .findFirst()
-            .orElse("");
+            .orElseGet(() -> cutLink(stopping));
+  }
+
+  /** Each node that stays must find all that service takes among those that it can reach. */
+  private String cutLink(Set<Integer> stopping) {
+    for (int node : Sets.difference(cuts.keySet(), stopping)) {
+      Set<Integer> absent = Sets.union(stopping, cuts.get(node));
+      if (!needs.stream().allMatch(need -> need.isMetWithout(absent))) {
+        return "node %d cannot reach nodes %s, which it would need"
+            .formatted(node, Sets.difference(absent, stopping));
+      }
+    }
+    return "";
   }
 }

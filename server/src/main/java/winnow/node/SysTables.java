@@ -111,7 +111,7 @@ final class SysTables {
                 "lagging",
                 n -> n.member.up() && n.member.lagging() != null ? n.member.lagging().word() : "")
             .flag("restarting", n -> n.member.restarting()),
-        new Listing<>("stops", shown -> health.coverage(shown.catalog()).stops())
+        new Listing<>("stops", _ -> health.stops())
             .number("node", StopCheck.Answer::node)
             .text("zone", StopCheck.Answer::zone)
             .flag("may_stop", answer -> answer.obstacle().isEmpty())

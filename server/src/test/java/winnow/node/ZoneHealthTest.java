@@ -43,6 +43,18 @@ class ZoneHealthTest {
             new StopCheck.Answer(0, "c", ""));
   }
 
+  @Test
+  void onlyAnEndOfACutLinkMayStop() {
+    Census.Stock whole = new Census.Stock(true, 0, 0, List.of());
+    var stocks = Map.of(1, whole, 2, whole.cutOffFrom(List.of(3)), 3, whole);
+
+    assertThat(new StopCheck(allOn("abc", 1, 2, 3), stocks).answers(""))
+        .contains(
+            new StopCheck.Answer(0, "a", "node 2 cannot reach nodes [3], which it would need"),
+            new StopCheck.Answer(0, "b", ""),
+            new StopCheck.Answer(0, "c", ""));
+  }
+
   private static List<String> alarms(LedgerState state) {
     return Health.zoneAlarms(state, Redundancy.of(state));
   }

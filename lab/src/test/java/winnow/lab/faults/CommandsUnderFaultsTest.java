@@ -3,6 +3,7 @@ package winnow.lab.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
 import static winnow.tools.files.Commands.NOWHERE;
 import static winnow.tools.files.Commands.run;
 
@@ -76,6 +77,20 @@ class CommandsUnderFaultsTest {
     }
     assertThat(cut.hasActed()).isTrue();
     assertThat(run(rig.cluster(), "restore", dir, "--check")).contains("600,000 winners");
+  }
+
+  @Test
+  void aNodeMayNotStopWhileTheOtherTwoCannotReachEachOther() throws Exception {
+    try (Connection db = rig.cluster().connect(0)) {
+      String own = "SELECT obstacle FROM sys.stops JOIN sys.nodes ON node = id WHERE self";
+      while (!rows(db, own).getFirst().isEmpty()) {
+        Pause.millis(100);
+      }
+      rig.network.cut(1, 2);
+      assertThat(rows(db, own).getFirst()).isNotEmpty();
+    } finally {
+      rig.network.heal();
+    }
   }
 
   @Test

@@ -12,6 +12,19 @@ import winnow.lab.cluster.Sql;
 
 class ClusterCommandTest {
   @Test
+  void nodesThatAreYetToShareAZoneRestartOneAtATime(@TempDir Path dir) throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3)) {
+      cluster.winnow("cluster", "up", "--dir=" + dir, "--nodes=3", "--zones=2");
+      assertThat(cluster.winnow("cluster", "restart", "--dir=" + dir, "--zone=zone-0"))
+          .contains("node-0 stopped", "node-2 stopped");
+      try (Connection db = cluster.connect(2)) {
+        assertThat(Sql.rows(db, "SELECT local_name FROM sys.nodes WHERE zone = 'zone-0'"))
+            .containsExactlyInAnyOrder("node-0", "node-2");
+      }
+    }
+  }
+
+  @Test
   void messagesGiveTheConsolesAddressAndCallNodesAsStatusDoes(@TempDir Path dir) throws Exception {
     int port = ProcessCluster.freePort(2);
     try (ProcessCluster cluster = new ProcessCluster(dir, 2, port, Map.of())) {

@@ -1,5 +1,7 @@
 package winnow.tools.cli;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.sql.Connection;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -51,8 +54,29 @@ final class RollingRestart {
           "Use 'winnow cluster start' or 'winnow cluster up'.");
     }
     for (var turn : turns.entrySet()) {
-      restart(turn.getKey(), turn.getValue());
+      List<Integer> positions = turn.getValue();
+      if (positions.size() == 1 || makeUpZone(positions, turn.getKey())) {
+        restart(turn.getKey(), positions);
+      } else {
+        for (int position : positions) {
+          restart(LocalNames.of(position), List.of(position));
+        }
+      }
     }
+  }
+
+  /**
+   * Whether the cluster's answer for a zone is about just these nodes. A node takes on a new zone
+   * only when it starts.
+   */
+  private boolean makeUpZone(List<Integer> positions, String zone) {
+    String members =
+        ask(
+            positions.getFirst(),
+            "SELECT coalesce(string_agg(local_name, ','), '') FROM sys.nodes WHERE up AND zone = '%s'"
+                .formatted(zone));
+    return Set.copyOf(Splitter.on(',').splitToList(members))
+        .equals(Set.copyOf(Lists.transform(positions, LocalNames::of)));
   }
 
   private void restart(String name, List<Integer> positions) throws IOException {
@@ -64,7 +88,10 @@ final class RollingRestart {
     if (ask(first, "SELECT 'none' FROM sys.coverage WHERE tolerance = 0").equals("none")) {
       progress.accept("This cluster tolerates no absent node, so service may pause.");
     } else {
-      await(name + " must not stop", first, "SELECT obstacle FROM sys.stops WHERE " + which);
+      await(
+          name + " must not stop",
+          first,
+          "SELECT coalesce(max(obstacle), 'it is not listed') FROM sys.stops WHERE " + which);
     }
     long start = System.nanoTime();
     for (int position : positions) {
