@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
@@ -22,8 +23,8 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
 /**
- * Does a list of tasks through all of a cluster's nodes at once. A task whose node fails, or is
- * marked down because it froze or was cut off, is done again through another.
+ * Does a list of tasks through all of a cluster's nodes at once. A task whose node fails, has no
+ * room for it, or is marked down because it froze or was cut off, is done again through another.
  */
 public final class BackupCrew implements AutoCloseable {
   /** As the number of jobs: two for each node. */
@@ -62,6 +63,7 @@ public final class BackupCrew implements AutoCloseable {
   private final Client control;
   private final long cluster;
   private final Map<Connection, Long> nodeOf = new ConcurrentHashMap<>();
+  private final Set<Long> shortOfRoom = ConcurrentHashMap.newKeySet();
   private final AtomicInteger workersDialed = new AtomicInteger();
   private final AtomicInteger controlsDialed = new AtomicInteger();
 
@@ -163,8 +165,16 @@ public final class BackupCrew implements AutoCloseable {
         T item = next;
         Client.Work<Boolean> work =
             open -> {
-              task.run(open, item);
-              return true;
+              Long node = nodeOf.get(open);
+              try {
+                task.run(open, item);
+                return true;
+              } catch (SQLException failed) {
+                if (node != null && Client.lacksRoom(failed)) {
+                  shortOfRoom.add(node);
+                }
+                throw failed;
+              }
             };
         try {
           holding(company.readLock(), client, work);
@@ -210,7 +220,8 @@ public final class BackupCrew implements AutoCloseable {
 
   /** Behind a proxy or a tunnel, a node's own address may lead nowhere, or to another cluster. */
   private Connection connectInTurn(AtomicInteger dialed) throws SQLException {
-    List<Node> nodes = usable;
+    List<Node> roomy = usable.stream().filter(node -> !shortOfRoom.contains(node.id)).toList();
+    List<Node> nodes = roomy.isEmpty() ? usable : roomy;
     try {
       return identified(dialer.connect(nodes.get(dialed.getAndIncrement() % nodes.size()).address));
     } catch (SQLException outOfReach) {

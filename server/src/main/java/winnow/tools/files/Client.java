@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.util.PSQLException;
+import winnow.base.row.SqlState;
 
 /** A connection that moves to another node, and does its work again, when its node fails. */
 public final class Client implements AutoCloseable {
@@ -119,7 +120,7 @@ public final class Client implements AutoCloseable {
         return once(work);
       } catch (SQLException failure) {
         firstFailureNanos = firstFailureNanos == null ? System.nanoTime() : firstFailureNanos;
-        if (!(isLost() || isFault(failure))
+        if (!(isLost() || isFault(failure) || lacksRoom(failure))
             || System.nanoTime() - firstFailureNanos > PATIENCE.toNanos()) {
           throw failure;
         }
@@ -131,6 +132,11 @@ public final class Client implements AutoCloseable {
 
   private static boolean isFault(SQLException failure) {
     return WORTH_RETRYING.stream().anyMatch(String.valueOf(failure.getSQLState())::startsWith);
+  }
+
+  /** A node refuses to spill or spool well before it stops being writable. */
+  static boolean lacksRoom(SQLException failure) {
+    return SqlState.DISK_FULL.code().equals(failure.getSQLState());
   }
 
   /** Whether a node has answered that it did not carry out the statement. */

@@ -15,7 +15,10 @@ public final class IndexProgress {
 
   private IndexProgress() {}
 
-  /** How many copies of key ranges are behind, of those on nodes that are up. */
+  /**
+   * How many copies of key ranges are behind, of those that can catch up and be seen to: on nodes
+   * that are up, writable and within reach.
+   */
   public static CompletableFuture<Long> copiesBehind(Network network, LedgerState state) {
     List<CompletableFuture<Boolean>> behind = new ArrayList<>();
     long watermark = state.watermark();
@@ -24,8 +27,11 @@ public final class IndexProgress {
       var last =
           new ReadWinners(new HashRange(range.from(), range.to()), watermark - 1, watermark, 1);
       for (int node : range.copies()) {
-        if (state.cluster().isUp(node)) {
-          behind.add(network.call(node, last, TIMEOUT_MILLIS).handle((_, no) -> no != null));
+        if (state.cluster().isUp(node) && state.cluster().member(node).writable()) {
+          behind.add(
+              network
+                  .call(node, last, TIMEOUT_MILLIS)
+                  .handle((_, no) -> no != null && !network.suspects(node)));
         }
       }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,23 @@ class ClientTest {
         assertThat(client.query("SHOW TimeZone", row -> row.getString(1)))
             .containsExactly("Asia/Tokyo");
       }
+    }
+  }
+
+  @Test
+  void workThatANodeHasNoRoomForIsDoneThroughAnotherConnection() throws Exception {
+    try (LoneNode node = new LoneNode(folder, Map.of(), null);
+        Client client = new Client(() -> node.connect(""), "UTC")) {
+      Connection full = client.once(open -> open);
+      Connection used =
+          client.retrying(
+              open -> {
+                if (open.equals(full)) {
+                  throw new SQLException("the disk is too full", "53100");
+                }
+                return open;
+              });
+      assertThat(used).isNotSameAs(full);
     }
   }
 
