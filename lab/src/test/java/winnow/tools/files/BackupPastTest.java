@@ -12,17 +12,26 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.cluster.ledger.Stamp;
+import winnow.cluster.ledger.TimelineCommand;
+import winnow.cluster.time.StampPage;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
 
 class BackupPastTest {
+  private static final String ARRIVALS = "SELECT id, arrival_time(_seq) FROM t ORDER BY id";
+
   @Test
   @Timeout(120)
   void asOfABackupsOwnWatermarkIsTheSameAfterItsRestore(@TempDir Path dir) throws Exception {
@@ -53,6 +62,70 @@ class BackupPastTest {
       execute(db, "SET winnow.as_of = '" + between + "'");
       assertThatThrownBy(() -> number(db, "SELECT count(*) FROM raw.t"))
           .hasMessageContaining("no watermark is known");
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aStandbyThatWasAskedForManyTimesTakesTheBackupsTimes(@TempDir Path dir) throws Exception {
+    AtomicLong ahead = new AtomicLong();
+    LongSupplier clock = () -> System.currentTimeMillis() + ahead.get();
+    try (EmbeddedNode standby = EmbeddedNode.startWithClock(dir.resolve("standby"), clock);
+        Connection db = standby.connect(0)) {
+      List<String> arrivals = backUpTwoStatements(dir);
+      assertThat(run(standby.endpoints(), "backup", dir.resolve("empty"))).endsWith("exit 0");
+      for (int probe = 0; probe < StampPage.MOST_STAMPS + 10; probe++) {
+        ahead.addAndGet(2);
+        execute(db, "SET winnow.as_of = '" + Instant.ofEpochMilli(clock.getAsLong()) + "'");
+        assertThat(number(db, "SELECT watermark()")).isZero();
+      }
+      execute(db, "RESET winnow.as_of");
+      awaitShelving(standby);
+
+      assertThat(run(standby.endpoints(), "restore", dir.resolve("backup"))).endsWith("exit 0");
+      assertThat(rows(db, ARRIVALS)).isEqualTo(arrivals);
+      assertThat(rowsAt(standby, 3)).isEqualTo(2);
+    }
+  }
+
+  /** Before a cluster is finalized, each time that is asked for takes a stamp of its own. */
+  @Test
+  @Timeout(120)
+  void aStandbyWithPagesOfItsOwnTimesRefusesARestore(@TempDir Path dir) throws Exception {
+    try (EmbeddedNode standby = EmbeddedNode.start(dir.resolve("standby"));
+        Connection db = standby.connect(0)) {
+      backUpTwoStatements(dir);
+      long now = System.currentTimeMillis();
+      List<Stamp> ticks =
+          LongStream.rangeClosed(now - StampPage.MOST_STAMPS, now)
+              .mapToObj(millis -> new Stamp(millis, millis, 0, 0, 0, false))
+              .toList();
+      standby.ledger().propose(new TimelineCommand.Import(ticks)).get();
+      awaitShelving(standby);
+
+      assertThat(run(standby.endpoints(), "restore", dir.resolve("backup")))
+          .contains("cannot keep the backup's times")
+          .endsWith("exit 1");
+      assertThat(number(db, "SELECT watermark()")).isZero();
+    }
+  }
+
+  private static void awaitShelving(EmbeddedNode node) {
+    while (node.ledger().state().timeline().recent().size() > StampPage.MOST_STAMPS) {
+      Pause.millis(50);
+    }
+  }
+
+  /** Returns the rows' times of arrival. */
+  private static List<String> backUpTwoStatements(Path dir) throws Exception {
+    try (EmbeddedNode old = EmbeddedNode.start(dir.resolve("old"));
+        Connection db = old.connect(0)) {
+      execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
+      execute(db, "INSERT INTO t VALUES (1), (2)");
+      assertThat(number(db, "SELECT watermark()")).isEqualTo(2);
+      execute(db, "INSERT INTO t VALUES (3), (4)");
+      assertThat(run(old.endpoints(), "backup", dir.resolve("backup"))).endsWith("exit 0");
+      return rows(db, ARRIVALS);
     }
   }
 

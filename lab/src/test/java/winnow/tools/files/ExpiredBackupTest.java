@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
+import static winnow.tools.files.Commands.NOWHERE;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -97,6 +98,43 @@ class ExpiredBackupTest {
           List.of("sum(amount) FROM t", "count(*) FROM t WHERE day = '2026-01-01'")) {
         assertThatThrownBy(() -> rows(db, "SELECT " + read)).hasMessageContaining("have expired");
       }
+    }
+  }
+
+  @Test
+  void aBackupDuringATablesRestoreDoesNotTakeItsExpiredKeysForRows() throws Exception {
+    Path backup = dir.resolve("backup");
+    Path midway = dir.resolve("midway");
+    try (EmbeddedNode node = EmbeddedNode.start(dir.resolve("node"));
+        Connection db = node.connect(0)) {
+      execute(db, "CREATE TABLE t (copy int NOT NULL, id bigint PRIMARY KEY)");
+      insert(db, "t", 1, 100, 1);
+      execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+      insert(db, "t", 101, 101, 2);
+      run(node, "backup", backup);
+      Meddling scheduled =
+          new Meddling(
+              "FROM keys.restoring",
+              () -> {
+                run(node, "backup", backup);
+                run(node, "backup", midway);
+              });
+      try (BackupCrew crew =
+          new BackupCrew(() -> scheduled.with(node.connect(0)), _ -> node.connect(0), 1)) {
+        new Restore(backup, List.of("t"), NOWHERE).into(crew, "once", new Progress(NOWHERE));
+      }
+      assertThat(scheduled.hasActed()).isTrue();
+      run(node, "backup", backup);
+
+      run(node, "restore", backup, "--table", "once", "--as", "twice");
+      insert(db, "twice", 1, 101, 3);
+      assertThat(rows(db, ROWS + "twice")).containsExactly("1|101|2");
+    }
+    try (EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh"));
+        Connection db = fresh.connect(0)) {
+      run(fresh, "restore", midway);
+      assertThat(rows(db, "SELECT name, winners FROM sys.tables")).containsExactly("t|1");
+      run(fresh, "verify");
     }
   }
 

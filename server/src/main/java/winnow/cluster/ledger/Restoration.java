@@ -27,7 +27,10 @@ public final class Restoration {
 
   private static final long EPOCH_MILLIS = 1_735_689_600_000L;
   private static final long NUMBERS_PER_MILLI = 1 << 14;
-  private static final long LEAST_GAP = 1L << 40;
+  private static final long WIDE_GAP = 1L << 40;
+
+  /** Clears a restore by 0.6.0, which adds one wide gap for each restore in a cluster's descent. */
+  private static final long HEAD_START = 8 * WIDE_GAP;
 
   private Restoration() {}
 
@@ -35,12 +38,12 @@ public final class Restoration {
    * Where a restored cluster's own numbers start. The backup cannot say how far the old cluster
    * went on, nor an earlier restore of the same backup, so this is where one would be that had
    * numbered 16 million rows in every second since 2025. That stays below 2^53, and so is exact in
-   * a double, until 2042. With a wrong clock it is still 2^40 above the backup.
+   * a double, until 2042. It depends on the clock alone, so a later restore numbers higher
+   * whichever backup it takes. If the clock is behind the backup, it is 2^40 above that.
    */
-  public static long firstNewSeq(Map<String, String> saved, long watermark, long wallMillis) {
-    long earlierGaps = saved.keySet().stream().filter(name -> name.startsWith(GAP)).count();
-    long byClock = (wallMillis - EPOCH_MILLIS) * NUMBERS_PER_MILLI + earlierGaps * LEAST_GAP;
-    return Math.max(watermark, byClock) + LEAST_GAP;
+  public static long firstNewSeq(long watermark, long wallMillis) {
+    long byClock = Math.max(0, wallMillis - EPOCH_MILLIS) * NUMBERS_PER_MILLI + HEAD_START;
+    return byClock > watermark ? byClock : watermark + WIDE_GAP;
   }
 
   public static @Nullable String running(Catalog catalog) {

@@ -24,6 +24,21 @@ public sealed interface TimelineCommand extends Command {
     }
   }
 
+  /**
+   * A {@link Tick} that, until the first row, takes the place of the one before. So a standby fills
+   * no page, which a restore could not replace.
+   */
+  record TickBeforeRows(long wallMillis) implements TimelineCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      LedgerState next = new Tick(wallMillis).apply(state);
+      List<Stamp> stamps = next.timeline().recent();
+      return stamps.size() > 2 && next.timeline().pages() == 0 && stamps.getLast().endSeq() == 0
+          ? next.with(Timeline.EMPTY.plus(stamps.getFirst()).plus(stamps.getLast()))
+          : next;
+    }
+  }
+
   /** Adds to the {@link RepeatedTimes}. */
   record Repeat(long fromMillis, long toMillis) implements TimelineCommand {
     @Override

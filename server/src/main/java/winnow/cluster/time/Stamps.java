@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
@@ -116,7 +117,12 @@ public final class Stamps {
    */
   public void settle(long millis) {
     while (millis != Timeline.UNKNOWN_TIME && ledger.state().timeline().clockMillis() <= millis) {
-      WinnowException.await(ledger.propose(new TimelineCommand.Tick(millis + 1)));
+      TimelineCommand tick =
+          ledger.state().order().numbered() == 0
+                  && ledger.state().releases().level() > ClusterLevel.FIRST
+              ? new TimelineCommand.TickBeforeRows(millis + 1)
+              : new TimelineCommand.Tick(millis + 1);
+      WinnowException.await(ledger.propose(tick));
       WinnowException.await(
           ledger.await(
               state ->

@@ -112,7 +112,7 @@ public final class Backup {
 
   /** Returns false if keys have gone meanwhile, so that it takes a later cut. */
   private boolean save(String name) throws SQLException, IOException {
-    CountedCut counted = cut();
+    CountedCut counted = cut().without(WorkingTable::isUnfinished);
     try (var _ = new HoldRenewal(crew.control(), counted.cut())) {
       return save(counted, name);
     }

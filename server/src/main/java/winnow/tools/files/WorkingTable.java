@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
@@ -33,6 +34,8 @@ final class WorkingTable {
   private static final List<String> NAME_IS_GONE =
       List.of(SqlState.UNDEFINED_TABLE.code(), CatalogCommit.CONFLICT.code());
   private static final int MOST_RENAMES = 5;
+  private static final String PREFIX = "restoring_";
+  private static final Pattern NAME = Pattern.compile(PREFIX + "[0-9a-f]{32}_[0-9a-f]{16}");
 
   private final BackupTable saved;
   private final String finalName;
@@ -51,6 +54,11 @@ final class WorkingTable {
       content += " " + saved.expired() + " " + saved.closed().bound() + " " + saved.unsaved();
     }
     origin = Hashing.murmur3_128().hashUnencodedChars(content + finalName).toString();
+  }
+
+  /** Such a table may show expired keys as rows of NULLs, so no backup may save it. */
+  static boolean isUnfinished(Table table) {
+    return NAME.matcher(table.name()).matches();
   }
 
   BackupTable saved() {
@@ -169,7 +177,7 @@ final class WorkingTable {
 
   /** Finds or makes the table, shuts earlier tries out of it, and counts its rows. */
   private long takeOver(Connection open) throws SQLException {
-    String prefix = "restoring_" + origin + "_";
+    String prefix = PREFIX + origin + "_";
     name = prefix + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     for (int tries = 1; ; tries++) {
       List<String> earlier =

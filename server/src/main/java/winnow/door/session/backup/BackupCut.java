@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.pcollections.TreePMap;
 import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
@@ -48,6 +49,19 @@ public record BackupCut(
         stampPages,
         laterStamps,
         others);
+  }
+
+  BackupCut without(Predicate<Table> unwanted) {
+    return new BackupCut(
+        cluster,
+        watermark,
+        tables.stream().filter(unwanted.negate()).toList(),
+        properties,
+        hasPasswords,
+        subscriptions,
+        stampPages,
+        laterStamps,
+        items);
   }
 
   public Catalog catalog() {

@@ -25,11 +25,14 @@ import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LoadPause;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
+import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.catalog.CatalogItem;
+import winnow.cluster.time.StampPage;
 
 /**
  * Begins a restore, and makes the backup's tables, objects and properties. It may be done again.
@@ -58,7 +61,10 @@ public final class CatalogRefill {
     if (before.tables().isEmpty() && Restoration.running(before) == null) {
       Relations.names(saved).forEach(name -> requireNoView(before, name));
     }
+    requireNoOwnPages(ledger.state(), cut);
     WinnowException.await(propose(ledger, new RestorationCommand.Begin(backup)));
+    // Only now can no further stamp come.
+    requireNoOwnPages(ledger.state(), cut);
     Set<String> present = ledger.state().catalog().tables().keySet();
     Iterable<Table> missing = Iterables.filter(cut.tables(), t -> !present.contains(t.name()));
     for (List<Table> tables : Iterables.partition(missing, TABLES_AT_ONCE)) {
@@ -124,6 +130,23 @@ public final class CatalogRefill {
           SqlState.DUPLICATE_TABLE,
           "view \"" + name + "\" has the name of a table or view of the backup",
           "Drop it, and restore again.");
+    }
+  }
+
+  /**
+   * Pages of the timeline never change, so the backup's stamps cannot take their place. Those come
+   * after its tables, so any pages before that are the cluster's own.
+   */
+  private static void requireNoOwnPages(LedgerState state, BackupCut cut) {
+    List<Stamp> recent = state.timeline().recent();
+    if ((state.timeline().pages() > 0 || recent.size() > StampPage.MOST_STAMPS)
+        && recent.getLast().endSeq() == 0
+        && state.catalog().tables().isEmpty()
+        && cut.watermark() > 0) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "this cluster has recorded so many times of its own that it cannot keep the backup's times",
+          "Restore into a new cluster.");
     }
   }
 

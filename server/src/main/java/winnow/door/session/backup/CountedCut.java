@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.catalog.CatalogItem;
 import winnow.cluster.ledger.catalog.RowFloor;
@@ -21,6 +23,10 @@ import winnow.cluster.ledger.catalog.UnsavedKeys;
 public record CountedCut(BackupCut cut, Map<Long, Long> rows, Map<Long, Long> losers) {
   public static final Envelope<CountedCut> FORMAT =
       new Envelope<>("counted backup cut", 2, CountedCut.class);
+
+  public CountedCut without(Predicate<Table> unwanted) {
+    return new CountedCut(cut.without(unwanted), rows, losers);
+  }
 
   /** The fewest rows of a table that a backup may have. */
   public long leastRows(long table, RowFloor floor) {
