@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Restoration;
 import winnow.door.session.backup.BackupCut;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
@@ -152,14 +153,18 @@ class BackupTest {
 
   private void restoreTheRestored(ProcessCluster first, Connection db, long resumed)
       throws Exception {
+    long startMillis = System.currentTimeMillis();
     assertThat(run(first, "backup", dir.resolve("again"))).contains("rows added");
     try (ProcessCluster second = ProcessCluster.start(dir.resolve("second"), 1);
         Connection again = second.connect(0)) {
+      long reachable = resumed + 16_000 * (System.currentTimeMillis() - startMillis);
       assertThat(run(second, "restore", dir.resolve("again"))).contains("is as it was");
       assertThat(rows(again, DIGEST.replace("_seq * id", "_seq")))
           .isEqualTo(rows(db, DIGEST.replace("_seq * id", "_seq")));
       assertThatThrownBy(() -> asOf(again, saved + 1, REPORT)).hasMessageContaining("gap");
-      assertThat(number(again, "SELECT watermark()")).isGreaterThan(resumed + (1L << 40));
+      assertThat(number(again, "SELECT watermark()"))
+          .as("above 16 million rows a second, and below the next restore of the first backup")
+          .isBetween(reachable, Restoration.firstNewSeq(saved, System.currentTimeMillis()));
     }
   }
 
