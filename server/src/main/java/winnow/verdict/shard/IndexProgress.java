@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.shard.Messages.ReadWinners;
 
@@ -27,7 +28,8 @@ public final class IndexProgress {
       var last =
           new ReadWinners(new HashRange(range.from(), range.to()), watermark - 1, watermark, 1);
       for (int node : range.copies()) {
-        if (state.cluster().isUp(node) && state.cluster().member(node).writable()) {
+        Member member = state.cluster().member(node);
+        if (state.cluster().isUp(node) && member != null && member.writable()) {
           behind.add(
               network
                   .call(node, last, TIMEOUT_MILLIS)
