@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.KnownBug;
+import winnow.cluster.ledger.CatalogCommand;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -91,6 +92,22 @@ class WrongClockTest {
             db,
             "SELECT count(*) FROM fills WHERE id = 2 AND arrival_time(_seq) < current_date + 2");
     KnownBug.shows("rows with a time", () -> assertThat(timed).as("rows with a time").isOne());
+  }
+
+  @Test
+  void rowsOfAReleaseThatDidNotCountTheTimeKeepTheirAge() throws Exception {
+    ahead = Duration.ofDays(-30);
+    startAndFill();
+    ahead = Duration.ZERO;
+    assertNothingFollows();
+    execute(db, "INSERT INTO fills VALUES (current_date, 2)");
+    await("SELECT count(*) FROM fills", 2);
+    node.ledger().propose(new CatalogCommand.SetProperty("times/counted", null)).get();
+    stop();
+
+    ahead = Duration.ofMinutes(1);
+    start();
+    await("SELECT sum(id) FROM fills", 2);
   }
 
   private void assertNothingFollows() throws SQLException {

@@ -50,8 +50,8 @@ public record CountedTime(
    */
   record Stretch(long endMillis, long watermark, long offset, long stoppedMillis) {}
 
-  static CountedTime startingAt(long clockMillis) {
-    return new CountedTime(clockMillis, 0, 0, 0, List.of());
+  static CountedTime startingAt(long clockMillis, long watermark) {
+    return new CountedTime(clockMillis, watermark, 0, 0, List.of());
   }
 
   /** Null until a leader has begun to count. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
+import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommand;
@@ -34,7 +35,7 @@ public final class TimeCounter {
   private @Nullable CountedTime seen;
   private long seenAtMillis;
 
-  /** Whether this node itself made {@link #seen}, so that the cluster has run since. */
+  /** Whether this process has seen the cluster run. It has then counted any later stop itself. */
   private boolean watched;
 
   public TimeCounter(Host host, Ledger ledger, Stamps stamps) {
@@ -48,14 +49,14 @@ public final class TimeCounter {
   public synchronized void follow() {
     CountedTime stored = CountedTime.in(ledger.state().catalog());
     if (!Objects.equals(stored, seen)) {
-      countFrom(stored, host.nowMillis(), false);
+      countFrom(stored, host.nowMillis());
     }
+    watched |= stored != null && ledger.leader() != Network.NOBODY && !ledger.leads();
   }
 
-  private synchronized void countFrom(@Nullable CountedTime time, long atMillis, boolean own) {
+  private synchronized void countFrom(@Nullable CountedTime time, long atMillis) {
     seen = time;
     seenAtMillis = atMillis;
-    watched = own;
   }
 
   /**
@@ -69,7 +70,10 @@ public final class TimeCounter {
         || stored.offset() != reading.now.offset()
         || reading.now.millis() - stored.millis() >= mostUnsavedMillis) {
       WinnowException.await(ledger.propose(reading.entry()));
-      countFrom(reading.now, reading.atMillis, true);
+      countFrom(reading.now, reading.atMillis);
+    }
+    synchronized (this) {
+      watched = true;
     }
     return reading.now;
   }
@@ -94,16 +98,20 @@ public final class TimeCounter {
       sinceMillis = seenAtMillis;
       wasWatched = watched;
     }
-    // Before the first count, only the stamps tell whether the clocks jumped as this node started.
+
     CountedTime last =
-        stored != null
-            ? stored
-            : CountedTime.startingAt(
-                stamps.lastTimeBy(state.timeline(), sinceMillis + clockOffset));
+        stored != null ? stored : firstCount(state.timeline(), sinceMillis + clockOffset);
     long atMillis = host.nowMillis();
     long count = last.millis() + atMillis - sinceMillis;
     return new Reading(
         stored, last.at(count, atMillis + clockOffset, state.watermark(), wasWatched), atMillis);
+  }
+
+  /** Before it, only the stamps tell whether the clocks jumped as this node started. */
+  private CountedTime firstCount(Timeline timeline, long clockMillis) {
+    long stampedMillis = stamps.lastTimeBy(timeline, clockMillis);
+    return CountedTime.startingAt(
+        stampedMillis, stamps.watermarkReachedBy(timeline, stampedMillis));
   }
 
   private long offsetOf(long clockMillis) {

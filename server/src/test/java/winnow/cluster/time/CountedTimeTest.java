@@ -14,7 +14,7 @@ class CountedTimeTest {
   private static final long KEPT_MINUTES = 500;
 
   private final NavigableMap<Long, Long> stamps = new TreeMap<>();
-  private CountedTime time = CountedTime.startingAt(0);
+  private CountedTime time = CountedTime.startingAt(0, 0);
   private long minutes;
   private long errorMillis;
 
