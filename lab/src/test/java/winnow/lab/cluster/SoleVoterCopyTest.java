@@ -74,6 +74,22 @@ class SoleVoterCopyTest {
   }
 
   @Test
+  void norDoesItIfItsOwnHistoryIsTheLonger() throws Exception {
+    original.resume(0);
+    try (Client client = new Client(original.endpoints(), 0, 30)) {
+      for (int table = 0; table < 100; table++) {
+        client.execute("CREATE TABLE more_" + table + " (id int PRIMARY KEY)");
+      }
+    }
+    original.restart(0, 0);
+    original.kill(0);
+    copy.up("768m", List.of());
+    winnerAfterInsert(copy, "copy");
+
+    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy " + copy.folder(0));
+  }
+
+  @Test
   void aKeyHasOneWinnerThoughTheOriginalStartsAgainAfterItsCopy() throws Exception {
     original.kill(0);
     copy.up("768m", List.of());

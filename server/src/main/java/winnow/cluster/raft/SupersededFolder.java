@@ -31,7 +31,7 @@ final class SupersededFolder {
         || !papers.cluster().voters().equals(List.of(last.id()))) {
       return;
     }
-    Optional<Path> newer = newerCopy(paths, papers);
+    Optional<Path> newer = newerCopy(paths, papers, here);
     if (newer.isPresent()) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
@@ -40,19 +40,24 @@ final class SupersededFolder {
     }
   }
 
-  private static Optional<Path> newerCopy(NodePaths paths, NodeIdentity papers) {
+  private static Optional<Path> newerCopy(NodePaths paths, NodeIdentity papers, Member.Place here) {
     try {
-      return NoteFile.lastFolder(paths, papers.identity()).filter(last -> isNewer(last, papers));
+      return NoteFile.lastFolder(paths, papers.identity())
+          .filter(last -> hasGoneOn(last, papers, here));
     } catch (IOException | UncheckedIOException | WinnowException failure) {
       LOG.warn("The folder that this member last ran here cannot be read: {}", failure.toString());
       return Optional.empty();
     }
   }
 
-  private static boolean isNewer(Path folder, NodeIdentity papers) {
+  /** One that has taken the member elsewhere has its own history, which may be the shorter. */
+  private static boolean hasGoneOn(Path folder, NodeIdentity papers, Member.Place here) {
     NodeIdentity theirs = NodeIdentity.load(new LocalDisk(folder));
-    return theirs != null
-        && theirs.identity() == papers.identity()
-        && theirs.index() > papers.index();
+    if (theirs == null || theirs.identity() != papers.identity()) {
+      return false;
+    }
+    Member there = theirs.cluster().member(theirs.member());
+    return theirs.index() > papers.index()
+        || (there != null && !there.place().link().equals(here.link()));
   }
 }
