@@ -54,10 +54,8 @@ final class UncachedFile implements DiskFile {
       return LocalFile.channel(path, READ, DIRECT);
     } catch (FileSystemException refused) {
       // Otherwise every file would count as damaged on a file system that has no direct reads.
-      if (String.valueOf(refused.getReason()).startsWith("Invalid argument")) {
-        return LocalFile.channel(path, READ);
-      }
-      throw refused;
+      // The reason is in the locale's words, but any other one fails this too.
+      return LocalFile.channel(path, READ);
     }
   }
 
