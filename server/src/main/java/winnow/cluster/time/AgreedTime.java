@@ -16,6 +16,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.TimelineCommand;
 
 /**
  * The time of day for stamps: the median of the voters' clocks. Stamps never fall, so one wrong
@@ -49,6 +50,7 @@ public final class AgreedTime {
   private Loop.Timer nextPoll = () -> {};
   private Runnable onJump = () -> {};
   private @Nullable Cluster observed;
+  private boolean wasWritten = true;
 
   /** This node's own clock less its monotonic one, at the last poll. */
   private long ownOffsetMillis;
@@ -174,8 +176,19 @@ public final class AgreedTime {
     if (millis != Timeline.UNKNOWN_TIME
         && !shownFile.isWriting()
         && millis - Timeline.GRAIN_MILLIS > ledger.state().timeline().clockMillis()) {
-      var _ = shownFile.keep(shown.kept());
+      var _ = shownFile.keep(shown.kept()).thenAcceptAsync(this::kept, loop);
     }
+  }
+
+  /**
+   * An idle leader whose disk has died would stay in office, and so the first witness of voters for
+   * which it cannot vouch. An entry that changes nothing tries its log.
+   */
+  private void kept(boolean written) {
+    if (!written && wasWritten && ledger.leads()) {
+      var _ = ledger.propose(new TimelineCommand.Tick(Timeline.UNKNOWN_TIME));
+    }
+    wasWritten = written;
   }
 
   /** Asks the voters' clocks, and if the time is still not known, for one that they carry on. */
