@@ -15,5 +15,5 @@ Second answers used to be ignored in a round with a dropped table. Now they are 
 **Wrong turns.** The leader first waited 50 ms before it asked the silent copies, which `SequencerTest` showed to delay a lone copy's round. Only a large cluster's leader waits now.
 A time limit on the second answer was not chosen, since a faulty copy may well be the fastest.
 
-**Cost.** A round takes as long as each range's second fastest copy. That was not measured. On two nodes a paused copy holds the watermark for about 2 s.
-The question is a new message, so until the upgrade is finalized the leader waits for a second copy while any other's node is up.
+**Cost.** A round takes as long as each range's second fastest copy. That was not measured.
+The wait at first had no end, which [stopped healthy clusters](second-copy-holds-the-watermark.md).

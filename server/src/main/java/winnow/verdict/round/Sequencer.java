@@ -69,16 +69,19 @@ public final class Sequencer {
     /** Since when it has lacked only second answers. */
     long answeredMillis = Long.MAX_VALUE;
 
+    boolean disputed;
+
     Entry(long sinceMillis) {
       this.sinceMillis = sinceMillis;
     }
 
     private boolean isLast(Round of, KeyMap.Range range, Report.Verdict answer) {
       answeredMillis = Math.min(answeredMillis, host.nowMillis());
+      long millis = host.nowMillis() - answeredMillis;
       boolean late =
-          !grants.pace(state).large()
-              || host.nowMillis() - answeredMillis > host.patience().millis(SECOND_ANSWER_MILLIS);
-      return absent.allBut(answer.node(), range, of, state, late);
+          !grants.pace(state).large() || millis > host.patience().millis(SECOND_ANSWER_MILLIS);
+      return absent.allBut(
+          answer.node(), range, of, state, new AbsentCopies.Wait(millis, late, disputed));
     }
   }
 
@@ -150,7 +153,7 @@ public final class Sequencer {
   }
 
   private void lookAround() {
-    absent.prune();
+    absent.prune(state.keyMap());
     observer.look();
     observer.noteRepeatedTimes();
     LedgerState latest = ledger.state();
@@ -199,6 +202,7 @@ public final class Sequencer {
   }
 
   private void count(Report.Verdict verdict) {
+    absent.heard(verdict);
     Entry entry =
         verdict.round() >= state.order().firstUncoveredRound()
             ? entry(verdict.round())
@@ -250,7 +254,10 @@ public final class Sequencer {
   private void orderRebuild(Report.Verdict wrong) {
     LOG.warn("Node {} disagrees with its siblings on round {}", wrong.node(), wrong.round());
     rebuilds.give(wrong);
-    rounds.tailMap(firstUncovered).values().forEach(entry -> entry.tally.withdrawCopyOf(wrong));
+    for (Entry entry : rounds.tailMap(firstUncovered).values()) {
+      entry.tally.withdrawCopyOf(wrong);
+      entry.disputed = true;
+    }
     Distrust.raiseOnSupersessions(ledger, loop);
   }
 
