@@ -11,5 +11,6 @@ and a query that had only just been prepared with `0A000`.
 A query whose columns change within the transaction that prepared it gets `40001`.
 
 **Tests.** `ChangedTableTest`. `SwappedCopyTest` no longer lets its feeds get `42P01`.
+`winnow promises` still demanded `42P01` of a write that races with a drop, and so failed the full check. It now demands a conflict, and takes `42P01` only if the name is left without a table.
 
 **Cost.** A write with a bad row may take one read of the ledger.

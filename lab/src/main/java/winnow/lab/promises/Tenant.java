@@ -33,6 +33,8 @@ final class Tenant {
   private static final int RACE_MILLIS = 12;
   private static final String NO_TABLE = "42P01";
   private static final String NO_RIGHT = "42501";
+  private static final String CONFLICT = "40001";
+  private static final String UNKNOWN = "40003";
 
   private final History history;
   private final Endpoints endpoints;
@@ -117,7 +119,7 @@ final class Tenant {
     boolean drops = change.startsWith("DROP");
     List<String> allowed = new ArrayList<>(before);
     allowed.addAll(outcomes());
-    allowed.addAll(drops ? List.of(NO_TABLE) : List.of());
+    allowed.addAll(drops ? List.of(CONFLICT, UNKNOWN) : List.of());
     int racing = ++writes;
     long delayMillis = random.nextInt(RACE_MILLIS);
     // The feed's node has just read the ledger, and so has every excuse to miss the change.
@@ -136,7 +138,11 @@ final class Tenant {
     } finally {
       race.join();
     }
-    if (require(race.join()).equals(DONE) && exists && (!drops || holds(admin, -racing))) {
+    String outcome = require(race.join());
+    if (outcome.equals(UNKNOWN)) {
+      throw new SQLException("a fault may have sent the row to the new table", UNKNOWN);
+    }
+    if (outcome.equals(DONE) && exists && (!drops || holds(admin, -racing))) {
       winners.put(-racing, racing);
     }
   }
@@ -241,7 +247,7 @@ final class Tenant {
   private Probe countRow(Probe write) {
     if (write.succeeded()) {
       history.otherRows.incrementAndGet();
-    } else if (!write.isAllowed()) {
+    } else if (!write.isAllowed() || write.outcome().equals(UNKNOWN)) {
       history.otherRowsInDoubt.incrementAndGet();
     }
     return write;
