@@ -107,12 +107,14 @@ final class Broker implements AutoCloseable {
   }
 
   /** Starts broker 2 of the same cluster, which the caller shuts down. */
-  KafkaRaftServer startSecond(Path folder, String address, String controller) throws IOException {
+  KafkaRaftServer startSecond(Path folder, String address, String advertised, String controller)
+      throws IOException {
     Properties its = new Properties();
     its.put("process.roles", "broker");
     its.put("node.id", "2");
     its.put("log.dirs", folder.resolve("log").toString());
     its.put("listeners", "PLAINTEXT://" + address);
+    its.put("advertised.listeners", "PLAINTEXT://" + advertised);
     its.put("controller.listener.names", "CONTROLLER");
     its.put("controller.quorum.voters", "1@" + controller);
     its.put("controlled.shutdown.enable", "false");

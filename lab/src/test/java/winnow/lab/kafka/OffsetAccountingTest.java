@@ -20,6 +20,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 /** Every offset from a subscription's start on is stored or named, and none from before it. */
@@ -156,22 +158,116 @@ class OffsetAccountingTest {
     await(() -> broker.committed(group), 2L);
     disable(name);
     send(name, NOW, 2, 3);
-    TopicPartition partition = new TopicPartition(name, 0);
     var commits = broker.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
     String label = keepsLabel ? commits.get().values().iterator().next().metadata() : "";
-    broker
-        .admin()
-        .alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(3, label)))
-        .all()
-        .get();
+    commit(name, 3, label);
     execute(db, "ALTER SUBSCRIPTION " + name + " ENABLE");
     assertThat(idsUpTo(name, 3)).isEqualTo("1 2 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unread", "forgotten", "moved"})
+  void lateMessagesAreStoredOnceTheOneAtTheStartTimeIsDeleted(String name) throws Exception {
+    broker.createTopic(name, 1);
+    send(name, NOW - 1, 0);
+    send(name, NOW, 1);
+    boolean read = !name.equals("unread");
+    subscribe(name, name, "enabled %s, start_time '%s'".formatted(read, Instant.ofEpochMilli(NOW)));
+    if (read) {
+      await(() -> broker.committed(group(name)), 2L);
+      disable(name);
+      if (name.equals("forgotten")) {
+        broker.admin().deleteConsumerGroups(List.of(group(name))).all().get();
+      } else {
+        commit(name, 4, "");
+      }
+    }
+    send(name, NOW - 1, 2, 3);
+    send(name, NOW, 4);
+    broker.deleteBefore(name, 2);
+    execute(db, "ALTER SUBSCRIPTION " + name + " ENABLE");
+    assertThat(idsUpTo(name, 4)).isEqualTo(read ? "1 2 3 4" : "2 3 4");
+  }
+
+  /** One that no broker answered has no stored start, like a subscription of 0.3.0. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void anUnlabelledCommitShowsAGapBeforeALateStartAndSkipsNothing(int offset) throws Exception {
+    String name = "unlabelled_" + offset;
+    broker.createTopic(name, 1);
+    send(name, NOW, 0, 1, 2, 3, 4);
+    int port = ProcessCluster.freePort(1);
+    subscribe(name, "127.0.0.1:" + port, name, "enabled false");
+    commit(name, offset, "");
+    broker.deleteBefore(name, 3);
+    try (var _ = new PortForward(port, Utils.getPort(broker.plain))) {
+      execute(db, "ALTER SUBSCRIPTION " + name + " ENABLE");
+      assertThat(idsUpTo(name, 4)).isEqualTo("3 4");
+    }
+    assertThat(rows(db, "SELECT error FROM " + name + "_rejected"))
+        .isEqualTo(
+            offset == 1
+                ? List.of("Kafka deleted the messages at offsets 1 to 2 before they were read")
+                : List.of());
+  }
+
+  @Test
+  void aRemadeTopicIsReadWhileAnUnrelatedBrokerIsUnreachable(@TempDir Path folder)
+      throws Exception {
+    int port = ProcessCluster.freePort(5);
+    String unreachable = "127.0.0.1:" + (port + 4);
+    try (Broker own = new Broker(folder.resolve("first"), port, Map.of())) {
+      own.committed("none");
+      own.createTopic("anew", 1);
+      subscribe("anew", own.plain, "anew", "enabled false");
+      own.deleteTopic("anew");
+      own.createTopic("anew", 1);
+      own.send("anew", "", json(1));
+      own.flush();
+      KafkaRaftServer second =
+          own.startSecond(
+              folder, "127.0.0.1:" + (port + 3), unreachable, "127.0.0.1:" + (port + 2));
+      try {
+        await(() -> own.admin().describeCluster().nodes().get().size(), 2);
+        execute(db, "ALTER SUBSCRIPTION anew ENABLE");
+        String read = "SELECT id FROM anew";
+        String waiting =
+            "SELECT name FROM sys.subscriptions WHERE this_node LIKE '%" + unreachable + "%'";
+        await(() -> rows(db, read).isEmpty() && rows(db, waiting).isEmpty(), false);
+        KnownBug.shows(
+            "rows of the new topic",
+            () -> assertThat(rows(db, read)).as("rows of the new topic").containsExactly("1"));
+      } finally {
+        second.shutdown();
+        second.awaitShutdown();
+      }
+    }
+  }
+
+  @Test
+  void aRejectedMessageKeepsItsRowWhenThoseOfAnEarlierSubscriptionExpire() throws Exception {
+    broker.createTopic("heir", 1);
+    send(new ProducerRecord<>("heir", "bad"));
+    subscribe("heir", "heir", "consumers 1");
+    await(() -> broker.committed(group("heir")), 1L);
+    execute(db, "DROP SUBSCRIPTION heir; DROP TABLE heir");
+    String between = rows(db, "SELECT watermark()").getFirst();
+    subscribe("heir", "heir", "consumers 1");
+    await(() -> broker.committed(group("heir")), 1L);
+    String rejected = "SELECT message FROM heir_rejected";
+    assertThat(rows(db, rejected)).contains("bad");
+
+    execute(db, "ALTER TABLE heir_rejected EXPIRE BEFORE " + between);
+
+    KnownBug.shows(
+        "rejected messages",
+        () -> assertThat(rows(db, rejected)).as("rejected messages").containsExactly("bad"));
   }
 
   @Test
   void aBrokerWithAnOldViewRewindsNothing(@TempDir Path folder) throws Exception {
     String stale = "127.0.0.1:" + ProcessCluster.freePort(1);
-    KafkaRaftServer second = broker.startSecond(folder, stale, toController.address());
+    KafkaRaftServer second = broker.startSecond(folder, stale, stale, toController.address());
     try {
       broker
           .admin()
@@ -323,6 +419,11 @@ class OffsetAccountingTest {
   private static String group(String name) throws SQLException {
     return rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = '" + name + "'")
         .getFirst();
+  }
+
+  private static void commit(String name, long offset, String label) throws Exception {
+    var commit = Map.of(new TopicPartition(name, 0), new OffsetAndMetadata(offset, label));
+    broker.admin().alterConsumerGroupOffsets(group(name), commit).all().get();
   }
 
   /** Returns once its consumer has left the group. */

@@ -10,9 +10,14 @@ import java.util.concurrent.Executors;
 /** Passes the connections of one loopback port on to another, until it is cut. */
 final class PortForward implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener;
 
   PortForward(int toPort) throws IOException {
+    this(0, toPort);
+  }
+
+  PortForward(int fromPort, int toPort) throws IOException {
+    listener = new ServerSocket(fromPort, 50, InetAddress.getLoopbackAddress());
     threads.execute(() -> accept(toPort));
   }
 

@@ -112,6 +112,9 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     if (commit == null) {
       return start(partition);
     }
+    if (showsGapBeforeStart(partition, commit)) {
+      return Position.of(commit.offset(), -1);
+    }
     boolean early = commit.metadata().equals(fullLabel(commit.offset(), true));
     List<String> ours =
         List.of(
@@ -119,6 +122,17 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     return ours.contains(commit.metadata())
         ? new Position(commit.offset(), commit.leaderEpoch(), true, early)
         : start(partition);
+  }
+
+  /**
+   * 0.3.0 stored no start and labelled no commit. A start that is found later is the oldest offset
+   * that Kafka has then, so all from such a commit up to it was deleted unread. An unlabelled
+   * commit past the start may be a tool's, and to believe it could skip messages.
+   */
+  private boolean showsGapBeforeStart(int partition, OffsetAndMetadata commit) {
+    return commit.metadata().isEmpty()
+        && !TopicStart.isIn(subscription)
+        && commit.offset() < start(partition).offset();
   }
 
   /** A node of 0.6.0 knows only the topic's id as a label. */

@@ -249,10 +249,11 @@ final class TopicReader {
     jump(partition, from, to);
   }
 
+  /** A jump ahead ends the wait for the start time: its first message may have been in the gap. */
   private void jump(int partition, Position from, Position to) {
     Position start = group.start(partition);
-    reached.put(
-        partition, to.reached(to.offset() <= start.offset() ? start.early() : from.early()));
+    boolean early = to.offset() <= start.offset() ? start.early() : from.early();
+    reached.put(partition, to.reached(early && to.offset() <= from.offset()));
     epochSought.remove(partition);
   }
 
@@ -317,6 +318,7 @@ final class TopicReader {
       public void hole(long from, long to) {
         requireNoCompaction(topic);
         note(partition, from, deleted(from, to), "to offset " + to);
+        early = false;
       }
 
       @Override
