@@ -11,3 +11,6 @@
 **Test.** `OffsetAccountingTest.aClosedPeriodOfRejectedMessagesBlocksNothingAndChangesNoTime`.
 
 **Cost.** While a subscription writes to them, `NAME_rejected` closes only by `kafka_time`, and `NAME_retried` only by `retried_at`.
+
+**Still open.** If 0.6.0 closed `NAME_rejected` by offset or partition, a bad message below that bound still stops the subscription.
+Drop it, rename that table, and create it anew. `OldSubscriptionsTest.aRejectedTableThatWasClosed…` shows it.

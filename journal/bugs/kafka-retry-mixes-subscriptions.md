@@ -11,3 +11,5 @@
 **Test.** `OffsetAccountingTest.aRetryTakesAllOfItsOwnMessagesAndNoneOfAnEarlierSubscription`.
 
 **Cost.** A retry reads and hashes the rejected messages twice. A subscription from before the upgrade was finalized has no such number, and still counts all rows.
+
+**Still open.** Such a subscription can store a message from before its start. `OldSubscriptionsTest.aRetryTakesNoMessage…` shows it.

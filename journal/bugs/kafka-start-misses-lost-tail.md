@@ -12,3 +12,6 @@ A subscription from before the upgrade was finalized gets its epoch at its first
 **Test.** `OffsetAccountingTest.aTailThatIsLostBeforeTheFirstMessageIsNoticed`.
 
 **Cost.** About two more requests for each partition when a start is sought.
+
+**Still open.** If a subscription from before the upgrade was finalized loses the tail before its first fetch, it skips the new messages below its start.
+`OldSubscriptionsTest.aTailThatIsLost…` shows it.

@@ -13,4 +13,4 @@
 **Cost.** If no node has room, the error comes after 60 s.
 
 **Still open.** In the tester's case all three audits now pass, but two of three backups fail after 60 s. The likely cause, only read: the node also takes part in other nodes' sorts,
-and `ShuffledRows` does not go round a partner that answers `53100`. No test shows this yet.
+and `ShuffledRows` does not go round a partner that answers `53100`. `NearlyFullNodeTest` shows it for a large sort through a node that has room. It runs no backup.

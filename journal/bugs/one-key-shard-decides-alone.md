@@ -17,3 +17,7 @@ A time limit on the second answer was not chosen, since a faulty copy may well b
 
 **Cost.** A round takes as long as each range's second fastest copy. That was not measured.
 The wait at first had no end, which [stopped healthy clusters](second-copy-holds-the-watermark.md).
+
+**Still open.** While only one copy of a range can answer, its wrong verdict is committed. Waiting for a second would stop the watermark meanwhile.
+A look-up by key takes the first copy's answer, so bad memory there makes it miss a row. No fix was tried for either.
+`WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` and `aLookUpFindsTheKeys…` show them.

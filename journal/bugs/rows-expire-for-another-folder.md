@@ -6,7 +6,7 @@
 
 **Cause.** The ledger noted the highest watermark of any admin's backup.
 
-**Fix.** A catalog property names the one folder that counts: the first, until `--take-over` names another. A folder's name is its real path and a random id in it, so neither a copy nor a new folder in its place counts. 0.6.0 ignores both.
+**Fix.** A catalog property names the one folder that counts: the first, until `--take-over` names another. A folder's name is its real path and a random id in it, so neither a copy elsewhere nor a new folder in its place counts. 0.6.0 ignores both.
 
 **Designs that were dropped.** Counting any folder that has all earlier rows counts the second one too, which is whole. Waiting for all folders lets one trial stop expiry for good. A file of its own for the id failed the test that `--check` notices damage to any file, so it is in the lock's.
 The first fix answered 0.6.0's last call with a text, which a run of that command showed to fail.
@@ -14,3 +14,7 @@ The first fix answered 0.6.0's last call with a text, which a run of that comman
 **Cost.** Who changes folders must say `--take-over`. A run that ends through a node of 0.6.0 lets nothing expire.
 
 **Test.** `BackupGuardsTest.onlyTheFirstFolder…` and `neitherACopy…`.
+
+**Still open.** A tester of the fix (a model) let two disks take turns at one path, the second begun as a copy of the first. They share path and id,
+so a run into the copy let rows expire that the first lacked. Knowing the folder also by its last run's watermark might mend it, and was not tried.
+`BackupGuardsTest.aCopyAtTheSamePath…` shows it.

@@ -12,12 +12,15 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
 
 /** A backup and its restores keep what guards a table against loss and duplicates. */
@@ -90,6 +93,20 @@ class BackupGuardsTest {
     run("backup", Files.move(backup, dir.resolve("copy")));
     run("backup", backup);
     assertExpiryWaits("t");
+  }
+
+  @Test
+  void aCopyAtTheSamePathLetsNoRowsExpire() throws Exception {
+    create("WITH (expire_after_backup = on)");
+    run("backup", backup);
+    Path original = Files.move(backup, dir.resolve("shelf"));
+    ProcessCluster.run(List.of("cp", "-R", original.toString(), backup.toString()), Map.of());
+    insert("t", 1, 1);
+    assertExpiryWaits("t");
+
+    run("backup", backup);
+
+    KnownBug.shows("Expecting code to raise a throwable", () -> assertExpiryWaits("t"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package winnow.verdict.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -204,9 +205,20 @@ final class Court {
     }
   }
 
+  List<KeyIndex> indexesOn(SimNode node) {
+    return lookups.get(node.id()).indexes();
+  }
+
+  /** How many of these keys a look-up through this node finds. */
+  long found(SimNode node, long table, List<String> keys) {
+    BytesColumn sought = BytesColumn.of(keys.toArray(String[]::new));
+    var answer = lookups.get(node.id()).find(state(), state().watermark(), table, sought);
+    return Arrays.stream(world.await(answer).seqs()).filter(seq -> seq != KeyLookup.ABSENT).count();
+  }
+
   /** How many keys a node's indexes hold. */
   long keysOn(SimNode node) {
-    return lookups.get(node.id()).indexes().stream().mapToLong(KeyIndex::keys).sum();
+    return indexesOn(node).stream().mapToLong(KeyIndex::keys).sum();
   }
 
   /** How many keys all nodes have read from raw rows. */

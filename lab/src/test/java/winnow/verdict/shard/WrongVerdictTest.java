@@ -13,9 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.KnownBug;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.sim.SimNode;
+import winnow.verdict.index.BadMemory;
+import winnow.verdict.index.KeyIndex;
 import winnow.verdict.round.Report.Verdict;
 
 /** One copy of the first range calls a new key a duplicate. Node 1 leads. */
@@ -164,6 +167,39 @@ class WrongVerdictTest {
     }
 
     verifyExcluded();
+  }
+
+  @Test
+  void aWrongAnswerOfTheOnlyCopyThatRunsIsNotCommitted() {
+    court.world.addNodes(2);
+    court.verifyEveryCopyJudges(table);
+    List<Integer> copies = court.state().keyMap().ranges().getFirst().copies();
+    spoilIndex(court.world.member(copies.getFirst()), 0);
+    verifyExcluded();
+    copies.stream().skip(1).forEach(node -> court.world.member(node).kill());
+
+    numberNewKeys();
+    court.world.runFor(30_000);
+
+    long lost = court.state().order().excluded() - court.losers();
+    KnownBug.shows("but was: 1L", () -> assertThat(lost).as("unique rows excluded").isZero());
+  }
+
+  @Test
+  void aLookUpFindsTheKeysThatOneCopyHasForgotten() throws Exception {
+    SimNode wrong = court.world.member(2);
+    numberNewKeys();
+    court.world.runFor(200);
+    List<String> keys = keys("new");
+    assertThat(court.found(wrong, table, keys)).isEqualTo(keys.size());
+
+    for (KeyIndex index : court.indexesOn(wrong)) {
+      BadMemory.spoilRecentKeys(index);
+    }
+
+    assertThat(court.found(court.world.member(3), table, keys)).isEqualTo(keys.size());
+    long found = court.found(wrong, table, keys);
+    KnownBug.shows("keys found", () -> assertThat(found).as("keys found").isEqualTo(keys.size()));
   }
 
   private void verifyExcluded() {
