@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -79,6 +80,27 @@ class FollowingJobsTest {
 
     refused("22023", job, "SELECT id FROM v WHERE seq >= " + position);
     assertThat(rows(job, "SELECT id FROM v WHERE seq >= watermark()")).isEmpty();
+  }
+
+  @Test
+  void aViewThatShowsNoRowNumbersVoidsNoPosition() throws SQLException {
+    execute(
+        admin, "CREATE VIEW v AS SELECT id FROM t; CREATE VIEW a AS SELECT max(id) AS n FROM t");
+    execute(admin, "CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE _seq >= 1");
+    execute(admin, "CREATE OR REPLACE VIEW a AS SELECT min(id) AS n FROM t");
+
+    assertThat(rows(admin, "TABLE v")).containsExactly("2");
+    assertThat(rows(admin, "SELECT id + n FROM t, a WHERE t._seq >= 1")).containsExactly("3");
+  }
+
+  @Test
+  void norDoesAViewVoidABoundOfItsOwn() throws SQLException {
+    execute(admin, "CREATE VIEW v AS SELECT id, _seq AS seq FROM t");
+    execute(admin, "CREATE OR REPLACE VIEW v AS SELECT id, _seq AS seq FROM t WHERE _seq >= 1");
+
+    KnownBug.shows(
+        "took the place of another",
+        () -> assertThat(rows(admin, "SELECT id FROM v")).containsExactly("2"));
   }
 
   @Test

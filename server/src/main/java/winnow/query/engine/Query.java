@@ -48,7 +48,7 @@ final class Query {
   private final List<Batches> inputs = new ArrayList<>();
 
   private final UnreadRows unread;
-  private Set<String> relations = Set.of();
+  private Set<String> numberedViews = Set.of();
   private boolean analyzed;
 
   /** The read whose batches are the result, if no operator holds or multiplies them on the way. */
@@ -118,13 +118,13 @@ final class Query {
     analyzed = true;
   }
 
-  /** Says which tables and views the statement reads, also through views. */
-  void setRelations(Set<String> names) {
-    relations = names;
+  /** Says which views the statement reads that may show {@code _seq}. */
+  void setNumberedViews(Set<String> names) {
+    numberedViews = names;
   }
 
-  Set<String> relations() {
-    return relations;
+  Set<String> numberedViews() {
+    return numberedViews;
   }
 
   boolean usesCache() {

@@ -64,7 +64,7 @@ record VoidPositions(Query query, Plan.Scan scan) {
   /** When the table, or a view on the way to it, took its name or got its query. */
   private long replacedAt() {
     long replacedAt = replacedAt(scan.table().id(), scan.table().name());
-    for (String name : query.relations()) {
+    for (String name : query.numberedViews()) {
       View view = catalog().views().get(name);
       if (view != null
           && Relations.reached(catalog(), view.sources()).contains(scan.table().id())) {

@@ -22,6 +22,7 @@ final class BindingContext {
   private final RelVariables variables = new RelVariables();
   private final Parameters parameters;
   private final Set<String> named = new TreeSet<>();
+  private final Set<String> numberedViews = new HashSet<>();
   private final Set<String> reached = new TreeSet<>();
   private final IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents =
       new IdentityHashMap<>();
@@ -94,6 +95,14 @@ final class BindingContext {
 
   void noteView(Rel rows) {
     viewsMayFail = viewsMayFail || Leakproof.mayReveal(rows);
+  }
+
+  void noteNumberedView(String name) {
+    numberedViews.add(name);
+  }
+
+  Set<String> numberedViews() {
+    return Set.copyOf(numberedViews);
   }
 
   boolean viewsMayFail() {

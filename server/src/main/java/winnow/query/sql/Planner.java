@@ -90,6 +90,7 @@ public final class Planner {
         // The counts and keys of a run tell of rows that a view leaves out.
         statement.relations(explain == Explain.ANALYZE),
         statement.relations(true),
+        statement.numberedViews(),
         statement.viewsMayFail());
   }
 

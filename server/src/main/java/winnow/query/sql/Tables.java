@@ -21,6 +21,7 @@ import winnow.query.plan.Plan.Mode;
 import winnow.query.plan.Plan.Scan;
 import winnow.query.sql.FromBinder.Rows;
 import winnow.query.sql.rel.Rel;
+import winnow.query.sql.rel.RowNumbers;
 import winnow.query.sql.rel.Sealing;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;
@@ -176,6 +177,9 @@ final class Tables {
     Bound rows = bind(view).computed(statement.variables());
     Rel rel = new ConstantTimes(view).fix(rows.rel());
     statement.noteView(rel);
+    if (RowNumbers.mayReach(rel, rows.outputs())) {
+      statement.noteNumberedView(view.name());
+    }
     Rel safe = statement.isForOutsider() && scope.view() == null ? Sealing.of(rel) : rel;
     return Rows.of(new Bound(new Rel.Fence(safe, false), rows.outputs(), names));
   }
