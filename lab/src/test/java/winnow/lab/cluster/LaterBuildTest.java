@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.wire.ClusterLevel;
 
 class LaterBuildTest {
   @Test
-  void aClusterThatALaterBuildFoundsBeginsAtThatBuildsLevel(@TempDir Path dir) throws Exception {
+  void aClusterThatALaterBuildFoundsBeginsAtThatBuildsLevel(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws Exception {
     List<String> up = new ArrayList<>(LaterBuild.make(dir.resolve("later")));
     int port = ProcessCluster.freePort(1);
     up.addAll(
