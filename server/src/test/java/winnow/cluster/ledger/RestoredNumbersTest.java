@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 
 class RestoredNumbersTest {
   private static final long NOW = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
@@ -30,6 +31,15 @@ class RestoredNumbersTest {
             .isGreaterThanOrEqualTo(watermark + (1L << 40));
       }
     }
+  }
+
+  @Test
+  void aBackupFromAheadOfTheClockNumbersHigherAtItsLaterRestore() {
+    long saved = Restoration.firstNewSeq(ROWS, NOW + 60 * MINUTE) + ROWS;
+    long earlier = Restoration.firstNewSeq(saved, NOW);
+    long later = Restoration.firstNewSeq(saved, NOW + 120 * MINUTE);
+
+    KnownBug.shows("to be greater than", () -> assertThat(later).isGreaterThan(earlier));
   }
 
   @Test

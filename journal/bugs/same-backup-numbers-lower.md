@@ -1,0 +1,17 @@
+# A later restore of the same backup numbers lower
+
+**Found by** the tester of the operator's fixes (a model). **Still open.**
+
+**How it showed.** A cluster was restored under a clock that was an hour fast, and backed up. That backup was restored within the hour, and again two hours later. The watermark fell by 10^12, and a job that followed a table saw no new row and no error. 0.6.0 does not do this.
+
+**Cause.** Since [the fix of another fall](later-restore-numbers-lower.md), the first number is the clock's, or 2^40 above a backup that is ahead of the clock. So it falls when the clock passes the backup, and takes 18.6 hours to recover.
+
+**Why no formula mends it.** Three demands conflict: the number never falls as the clock goes on; it is the clock's alone soon after the backup; and a clock that is behind leaves a wide gap.
+
+- `max(watermark + 2^40, clock)` gives up the second, and brings back the other fall, which takes no wrong clock.
+- `max(watermark + a small gap, clock)` gives up the third. A single restore under a slow clock would then reuse numbers that the old cluster gave after its backup.
+- Refusing to restore while the clock is behind would make a backup useless for as long as a clock was once fast.
+
+Not tried: refusing a follower's position that lies far above the watermark of a restored cluster.
+
+**Test.** `RestoredNumbersTest.aBackupFromAheadOfTheClockNumbersHigherAtItsLaterRestore`, expected to fail.
