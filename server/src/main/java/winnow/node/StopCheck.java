@@ -53,8 +53,7 @@ final class StopCheck {
         (node, stock) -> {
           for (int other : stock.unreached()) {
             cuts.put(node, other);
-            // One that has not answered may be dead, and then has no service to lose.
-            if (stocks.containsKey(other)) {
+            if (mayBeServing(other)) {
               cuts.put(other, node);
             }
           }
@@ -99,6 +98,14 @@ final class StopCheck {
             takers,
             ZoneRule.of(cluster)::allowsCopies,
             "only one zone would be left to store rows"));
+  }
+
+  /** A node that is restarting, or that nobody reaches, has no service to lose. */
+  private boolean mayBeServing(int node) {
+    return stocks.containsKey(node)
+        || (cluster.isUp(node)
+            && !cluster.isRestarting(node)
+            && stocks.values().stream().anyMatch(stock -> !stock.unreached().contains(node)));
   }
 
   private List<Integer> those(List<Integer> nodes, Predicate<Census.Stock> fit) {

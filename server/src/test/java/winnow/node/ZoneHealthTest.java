@@ -55,6 +55,21 @@ class ZoneHealthTest {
             new StopCheck.Answer(0, "c", ""));
   }
 
+  @Test
+  void aNodeThatOnlyOthersReachKeepsWhatItNeeds() {
+    LedgerState state = new MemberCommand.SetTolerance(2).apply(allOn("aabbc", 1, 2, 3, 4, 5));
+    Census.Stock whole = new Census.Stock(true, 0, 0, List.of());
+    Census.Stock cut = whole.cutOffFrom(List.of(5));
+
+    assertThat(new StopCheck(state, Map.of(1, cut, 2, cut, 3, whole, 4, whole)).answers(""))
+        .contains(
+            new StopCheck.Answer(3, "b", "node 5 cannot reach nodes [1, 2], which it would need"),
+            new StopCheck.Answer(5, "c", ""));
+    assertThat(new StopCheck(state, Map.of(1, cut, 2, cut, 3, cut, 4, cut)).answers(""))
+        .as("one that nobody reaches has no service to lose")
+        .contains(new StopCheck.Answer(3, "b", ""));
+  }
+
   private static List<String> alarms(LedgerState state) {
     return Health.zoneAlarms(state, Redundancy.of(state));
   }
