@@ -164,7 +164,7 @@ public final class CopyReader implements Batches {
     while (!scanner.scan(buffer, start, end, last)) {
       fill(1);
     }
-    HeaderLine header = new HeaderLine(scanner, buffer);
+    HeaderLine header = new HeaderLine(target.table(), scanner, buffer);
     List<String> names = new ArrayList<>();
     start = lines.header(buffer, start, names);
     if (options.header() == CopyOptions.Header.NAMES) {

@@ -1,30 +1,54 @@
 package winnow.door.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import winnow.base.row.SqlState;
+import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 
-/** A stream's header as it was written, by which that of a second, joined file is known. */
+/** Knows the header of a second, joined file, by the stream's own and by the table's columns. */
 final class HeaderLine {
+  private final Table table;
   private final Set<ByteBuffer> names;
 
   /** Of the row that was scanned last, and is not yet decoded. */
-  HeaderLine(RowScanner row, byte[] bytes) {
+  HeaderLine(Table table, RowScanner row, byte[] bytes) {
+    this.table = table;
     names = valuesOf(row, bytes);
   }
 
-  /** Throws if a row that is not yet decoded has these names, in any order. */
+  /** Throws if a row that is not yet decoded could be a header. */
   void refuseRepeat(RowScanner row, byte[] bytes) {
-    if (names.contains(ByteBuffer.wrap(bytes, row.start(0), row.end(0) - row.start(0)))
-        && names.equals(valuesOf(row, bytes))) {
+    if (hasSameNames(row, bytes) || namesSeveralColumns(row, bytes)) {
       throw new WinnowException(
           SqlState.BAD_FILE,
-          "the line has the header's names, and so may be the header of another file",
-          "Send each file by itself. If the line is a row, quote its values otherwise than the header's.");
+          "the line has only names of columns, and so may be the header of another file",
+          "Send each file by itself. If the line is a row, send it without a header, or as JSON.");
     }
+  }
+
+  private boolean hasSameNames(RowScanner row, byte[] bytes) {
+    return names.contains(ByteBuffer.wrap(bytes, row.start(0), row.end(0) - row.start(0)))
+        && names.equals(valuesOf(row, bytes));
+  }
+
+  /** Whether each value names another column. A lone value may well do so by chance. */
+  private boolean namesSeveralColumns(RowScanner row, byte[] bytes) {
+    Set<String> columns = new HashSet<>();
+    for (int at = 0; at < row.values(); at++) {
+      int quotes = row.isQuoted(at) && row.end(at) - row.start(at) > 1 ? 1 : 0;
+      int from = row.start(at) + quotes;
+      String column =
+          CopyReader.columnFor(table, new String(bytes, from, row.end(at) - quotes - from, UTF_8));
+      if (table.indexOf(column) < 0 || !columns.add(column)) {
+        return false;
+      }
+    }
+    return columns.size() > 1;
   }
 
   private static Set<ByteBuffer> valuesOf(RowScanner row, byte[] bytes) {

@@ -85,7 +85,28 @@ class HttpTest {
           .contains("header of another file", "line 3");
     }
     assertThat(node.rows()).isEmpty();
-    assertThat(post("/tables/deals/rows", first + "\"id\",buyer,seller\n", TYPE, "text/csv"))
+    assertThat(post("/tables/deals/rows?header=false", "id,buyer,seller\n", TYPE, "text/csv"))
+        .startsWith("200");
+  }
+
+  @Test
+  void refusesAJoinedHeaderHoweverItIsWritten() throws Exception {
+    post("/query", "CREATE TABLE deals (id text PRIMARY KEY, buyer text, seller text, note text)");
+    String first = "id,buyer,seller\nT1,ann,bob\n";
+    for (String second :
+        List.of(
+            "\"id\",\"seller\",\"buyer\"",
+            "\"id\",\"buyer\",\"seller\"",
+            "\"id\",seller,buyer",
+            "ID,Seller,Buyer",
+            "id, seller, buyer",
+            "id,seller,note")) {
+      assertThat(post("/tables/deals/rows", first + second + "\nT2,bob,ann\n", TYPE, "text/csv"))
+          .as(second)
+          .contains("header of another file", "line 3");
+    }
+    assertThat(node.rows()).isEmpty();
+    assertThat(post("/tables/deals/rows", first + "T2,seller,buyer\nid,id,id\n", TYPE, "text/csv"))
         .startsWith("200");
   }
 
