@@ -3,6 +3,9 @@ package winnow.lab.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.net.HostAndPort;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.KnownBug;
+import winnow.node.NodeConfig;
 
 /** A sole voter needs nobody's answer, and neither does a copy of its folder. */
 @Timeout(240)
@@ -45,14 +49,7 @@ class SoleVoterCopyTest {
 
   @Test
   void theCopyWaitsWhileTheOriginalIsPausedAndEndsWhenThatGoesOn() throws Exception {
-    FutureTask<?> starting = new FutureTask<>(() -> copy.up("768m", List.of()));
-    Thread.ofPlatform().daemon().start(starting);
-    Path log = copy.dir().resolve("node-0.log");
-    while (!starting.isDone()
-        && !(Files.exists(log) && Files.readString(log).contains("Waiting for the end of"))) {
-      Thread.sleep(50);
-    }
-
+    FutureTask<?> starting = startUntilItWaits(copy);
     original.resume(0);
 
     assertThatThrownBy(starting::get).hasMessageContaining("already runs at");
@@ -105,6 +102,34 @@ class SoleVoterCopyTest {
           winners.addAll(winnerAfterInsert(original, "original"));
           assertThat(winners).as("the winners of one key").hasSize(1);
         });
+  }
+
+  @Test
+  void theCurrentFolderStartsAfterAnOlderOneHasOnlyWaited() throws Exception {
+    original.kill(0);
+    copy.up("768m", List.of());
+    copy.kill(0);
+    int oldPort = HostAndPort.fromString(original.endpoints().hosts().getFirst()).getPort();
+    try (var _ =
+            new ServerSocket(
+                oldPort + NodeConfig.LINK_PORT_OFFSET, 50, InetAddress.getLoopbackAddress());
+        var older = new ProcessCluster(original.dir(), 1, ProcessCluster.freePort(1), Map.of())) {
+      assertThat(startUntilItWaits(older).isDone()).isFalse();
+    }
+
+    KnownBug.shows("its copy " + original.folder(0), () -> copy.start(0));
+  }
+
+  private static FutureTask<?> startUntilItWaits(ProcessCluster cluster) throws Exception {
+    FutureTask<?> starting = new FutureTask<>(() -> cluster.up("768m", List.of()));
+    Thread.ofPlatform().daemon().start(starting);
+    Path log = cluster.dir().resolve("node-0.log");
+    while (!starting.isDone()
+        && !(Files.exists(log) && Files.readString(log).contains("Waiting for the end of"))) {
+      Thread.sleep(50);
+    }
+
+    return starting;
   }
 
   private static List<String> winnerAfterInsert(ProcessCluster cluster, String name)

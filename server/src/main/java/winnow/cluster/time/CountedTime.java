@@ -27,7 +27,7 @@ import winnow.cluster.ledger.Catalog;
  */
 public record CountedTime(
     long millis, long watermark, long offset, long trustedOffset, List<Stretch> earlier) {
-  static final String PROPERTY = "times/counted";
+  public static final String PROPERTY = "times/counted";
 
   /** Right clocks and slow answers differ by less. */
   private static final long LEAST_JUMP_MILLIS = 1_000;
@@ -72,7 +72,12 @@ public record CountedTime(
     return new CountedTime(own.get(0), own.get(1), own.get(2), own.get(3), earlier);
   }
 
-  String text() {
+  /** For the rows of a backup that has no count. This cluster's stops say nothing of their age. */
+  public CountedTime forOlderBackup() {
+    return new CountedTime(millis, watermark, offset, trustedOffset, List.of());
+  }
+
+  public String text() {
     return Stream.concat(
             Stream.of(millis, watermark, offset, trustedOffset),
             earlier.stream()

@@ -7,11 +7,13 @@ import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
+import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Timeline;
 
 /**
@@ -38,6 +40,8 @@ public final class TimeCounter {
   /** Whether this process has seen the cluster run. It has then counted any later stop itself. */
   private boolean watched;
 
+  private boolean sawRestore;
+
   public TimeCounter(Host host, Ledger ledger, Stamps stamps) {
     this.host = host;
     this.ledger = ledger;
@@ -47,7 +51,13 @@ public final class TimeCounter {
 
   /** For every node to call about once a second. It does not block. */
   public synchronized void follow() {
-    CountedTime stored = CountedTime.in(ledger.state().catalog());
+    Catalog catalog = ledger.state().catalog();
+    if (!sawRestore && (Restoration.running(catalog) != null || Restoration.hasGaps(catalog))) {
+      // Nobody watched between the backup and its restore.
+      sawRestore = true;
+      watched = false;
+    }
+    CountedTime stored = CountedTime.in(catalog);
     if (!Objects.equals(stored, seen)) {
       countFrom(stored, host.nowMillis());
     }

@@ -65,6 +65,13 @@ class CountedTimeTest {
     assertThat(time.leadMillis()).isZero();
   }
 
+  @Test
+  void aStopOfAnEmptyClusterDoesNotKeepTheRowsThatARestoreBrings() {
+    time = time.at(MINUTE, 2 * MINUTE, 0, false).forOlderBackup();
+    stamps.put(-2 * KEPT_MINUTES * MINUTE, 1000L);
+    assertThat(floor()).isEqualTo(1000);
+  }
+
   private void runAMinute(boolean watched) {
     long clockMillis = ++minutes * MINUTE + errorMillis;
     stamps.put(stamps.isEmpty() ? clockMillis : Math.max(clockMillis, stamps.lastKey()), minutes);

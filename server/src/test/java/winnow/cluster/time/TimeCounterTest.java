@@ -12,6 +12,7 @@ import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
+import winnow.cluster.ledger.RestorationCommand;
 
 /** Only a jump of the clocks that may have been a stop can make rows older when it is confirmed. */
 class TimeCounterTest implements Ledger {
@@ -38,6 +39,14 @@ class TimeCounterTest implements Ledger {
     TimeCounter restarted = counter();
     restarted.advance(Long.MAX_VALUE);
     assertThat(stoppedMillisOfAJump(restarted)).isZero();
+  }
+
+  @Test
+  void theTimeSinceABackupCountsAsAStop() {
+    TimeCounter counter = counter();
+    counter.advance(0);
+    state = new RestorationCommand.Begin("backup").apply(state);
+    assertThat(stoppedMillisOfAJump(counter)).isEqualTo(YEAR_MILLIS);
   }
 
   private long stoppedMillisOnceElectedAfter(int earlierLeader) {

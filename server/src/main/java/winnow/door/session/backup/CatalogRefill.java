@@ -32,6 +32,7 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.catalog.CatalogItem;
+import winnow.cluster.time.CountedTime;
 import winnow.cluster.time.StampPage;
 
 /**
@@ -81,6 +82,10 @@ public final class CatalogRefill {
     Catalog now = ledger.state().catalog();
     Map<String, String> properties = withNewIds(saved.properties(), cut, now);
     properties.putAll(cut.endProperties());
+    CountedTime own = CountedTime.in(now);
+    if (own != null) {
+      properties.putIfAbsent(CountedTime.PROPERTY, own.forOlderBackup().text());
+    }
     properties.keySet().removeAll(Set.of(AwaitedFolder.PROPERTY, LoadPause.PROPERTY));
     inEntries(
         ledger,
