@@ -11,3 +11,6 @@
 **Not chosen.** Going by the restart note's link alone: a copy that was refused at its start leaves that link too, and would then lock the original out.
 
 **Test.** `SoleVoterCopyTest.norDoesItIfItsOwnHistoryIsTheLonger`.
+
+**Still open,** as the second record tester (a model) found: a copy that served at the same address shows no move (`aKeyKeepsItsWinnerAfterTheCopyServedAtTheSameAddress`).
+A link that is made only once a folder serves would mend both this and [the lock-out](current-folder-locked-out.md).

@@ -5,7 +5,7 @@
 **How it showed.** A backup of 0.6.0 was restored into a cluster that had once been restarted. Rows of 30 days stayed under a retention of 7, even after `CONFIRM TIME`.
 
 **Cause.** Such a backup has no count of the time, so the new cluster kept its own, by which no row had come before its restart.
-Reading this, the developers (models) found a second cause in [another fix](confirm-time-expires-fresh-rows.md): the leader took the time since any backup for a jump that it had watched.
+A second cause lay in [another fix](confirm-time-expires-fresh-rows.md): the leader took the time since any backup for a jump that it had watched.
 
 **Fix.** A restore drops the cluster's own stops, and makes its nodes forget that they watched.
 

@@ -72,14 +72,7 @@ class SoleVoterCopyTest {
 
   @Test
   void norDoesItIfItsOwnHistoryIsTheLonger() throws Exception {
-    original.resume(0);
-    try (Client client = new Client(original.endpoints(), 0, 30)) {
-      for (int table = 0; table < 100; table++) {
-        client.execute("CREATE TABLE more_" + table + " (id int PRIMARY KEY)");
-      }
-    }
-    original.restart(0, 0);
-    original.kill(0);
+    lengthenAndKillTheOriginal();
     copy.up("768m", List.of());
     winnerAfterInsert(copy, "copy");
 
@@ -95,13 +88,7 @@ class SoleVoterCopyTest {
     copy.kill(0);
     Files.move(copy.folder(0), copy.dir().resolve("elsewhere"));
 
-    KnownBug.shows(
-        "the winners of one key",
-        () -> {
-          original.start(0);
-          winners.addAll(winnerAfterInsert(original, "original"));
-          assertThat(winners).as("the winners of one key").hasSize(1);
-        });
+    showTwoWinnersOnceTheOriginalStarts(winners);
   }
 
   @Test
@@ -109,15 +96,54 @@ class SoleVoterCopyTest {
     original.kill(0);
     copy.up("768m", List.of());
     copy.kill(0);
-    int oldPort = HostAndPort.fromString(original.endpoints().hosts().getFirst()).getPort();
+
     try (var _ =
             new ServerSocket(
-                oldPort + NodeConfig.LINK_PORT_OFFSET, 50, InetAddress.getLoopbackAddress());
+                originalPort() + NodeConfig.LINK_PORT_OFFSET,
+                50,
+                InetAddress.getLoopbackAddress());
         var older = new ProcessCluster(original.dir(), 1, ProcessCluster.freePort(1), Map.of())) {
       assertThat(startUntilItWaits(older).isDone()).isFalse();
     }
 
     KnownBug.shows("its copy " + original.folder(0), () -> copy.start(0));
+  }
+
+  @Test
+  void aKeyKeepsItsWinnerAfterTheCopyServedAtTheSameAddress() throws Exception {
+    lengthenAndKillTheOriginal();
+    Set<String> winners = new HashSet<>();
+    Path aside = Files.move(original.folder(0), original.dir().resolve("aside"));
+    try (var inItsPlace = new ProcessCluster(copy.dir(), 1, originalPort(), Map.of())) {
+      winners.addAll(winnerAfterInsert(inItsPlace.up("768m", List.of()), "copy"));
+    }
+    Files.move(aside, original.folder(0));
+    showTwoWinnersOnceTheOriginalStarts(winners);
+  }
+
+  private int originalPort() {
+    return HostAndPort.fromString(original.endpoints().hosts().getFirst()).getPort();
+  }
+
+  private void lengthenAndKillTheOriginal() throws Exception {
+    original.resume(0);
+    try (Client client = new Client(original.endpoints(), 0, 30)) {
+      for (int table = 0; table < 100; table++) {
+        client.execute("CREATE TABLE more_" + table + " (id int PRIMARY KEY)");
+      }
+    }
+    original.restart(0, 0);
+    original.kill(0);
+  }
+
+  private void showTwoWinnersOnceTheOriginalStarts(Set<String> winners) {
+    KnownBug.shows(
+        "the winners of one key",
+        () -> {
+          original.start(0);
+          winners.addAll(winnerAfterInsert(original, "original"));
+          assertThat(winners).as("the winners of one key").hasSize(1);
+        });
   }
 
   private static FutureTask<?> startUntilItWaits(ProcessCluster cluster) throws Exception {

@@ -73,8 +73,8 @@ public record CountedTime(
   }
 
   /** For the rows of a backup that has no count. This cluster's stops say nothing of their age. */
-  public CountedTime forOlderBackup() {
-    return new CountedTime(millis, watermark, offset, trustedOffset, List.of());
+  public CountedTime forOlderBackup(long savedWatermark) {
+    return new CountedTime(millis, savedWatermark, offset, trustedOffset, List.of());
   }
 
   public String text() {

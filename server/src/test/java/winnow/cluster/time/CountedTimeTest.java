@@ -67,7 +67,8 @@ class CountedTimeTest {
 
   @Test
   void aStopOfAnEmptyClusterDoesNotKeepTheRowsThatARestoreBrings() {
-    time = time.at(MINUTE, 2 * MINUTE, 0, false).forOlderBackup();
+    time = time.at(MINUTE, 2 * MINUTE, 0, false).forOlderBackup(1000);
+    time = time.at(2 * MINUTE, 4 * MINUTE, 1000, false);
     stamps.put(-2 * KEPT_MINUTES * MINUTE, 1000L);
     assertThat(floor()).isEqualTo(1000);
   }

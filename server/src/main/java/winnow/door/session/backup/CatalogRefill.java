@@ -84,7 +84,7 @@ public final class CatalogRefill {
     properties.putAll(cut.endProperties());
     CountedTime own = CountedTime.in(now);
     if (own != null) {
-      properties.putIfAbsent(CountedTime.PROPERTY, own.forOlderBackup().text());
+      properties.putIfAbsent(CountedTime.PROPERTY, own.forOlderBackup(cut.watermark()).text());
     }
     properties.keySet().removeAll(Set.of(AwaitedFolder.PROPERTY, LoadPause.PROPERTY));
     inEntries(
