@@ -6,7 +6,8 @@
 
 **Cause.** Every view in the statement that reached the table voided its positions, wherever the bound stood.
 
-**Fix.** Only a view counts whose columns may be made from `_seq`. No position can be read through another.
+**Fix.** Only a view counts whose columns may be made from `_seq`, or that compares it with a value of another row.
+The second part was missing at first: the tester of the last fixes (a model) got all rows again through a view that looked its position up (`soIsOneThatAReplacedViewLooksUpItself`).
 
 **Test.** `FollowingJobsTest.aViewThatShowsNoRowNumbersVoidsNoPosition`.
 

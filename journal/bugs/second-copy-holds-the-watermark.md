@@ -11,6 +11,8 @@ A paused node counted as absent for only a second, while the next question took 
 **Fix.** A node that leaves the question unanswered for half a second is absent until it responds. After 3 s a round goes on without copies that are on at most half of the nodes, and later rounds do not wait for them until they
 answer again. Neither applies once copies have disagreed. Until the upgrade is finalized the first answer decides, as in 0.6.0.
 
+**A wrong turn.** A draining node at first counted among the silent ones but not among all nodes, so two nodes still stood. The tester of the last fixes (a model) found that.
+
 **Not chosen.** Having the copy say no when it suspects its links: it hears from the leader, which clears the suspicion.
 
 **Tests.** `SilentCopiesTest`, and `LargeClusterTest.fourPausedNodesLeaveAcknowledgedRowsReadableInTime`, unchanged.

@@ -83,6 +83,18 @@ class FollowingJobsTest {
   }
 
   @Test
+  void soIsOneThatAReplacedViewLooksUpItself() throws SQLException {
+    String view =
+        "CREATE OR REPLACE VIEW v AS SELECT id FROM %s WHERE _seq >= (SELECT max(pos) FROM marks)";
+    execute(admin, "CREATE TABLE marks (pos bigint PRIMARY KEY); INSERT INTO marks VALUES (1)");
+    execute(admin, view.formatted("t"));
+    assertThat(rows(admin, "TABLE v")).containsExactly("2");
+
+    execute(admin, COPY + view.formatted("next"));
+    refused("22023", admin, "TABLE v");
+  }
+
+  @Test
   void aViewThatShowsNoRowNumbersVoidsNoPosition() throws SQLException {
     execute(
         admin, "CREATE VIEW v AS SELECT id FROM t; CREATE VIEW a AS SELECT max(id) AS n FROM t");

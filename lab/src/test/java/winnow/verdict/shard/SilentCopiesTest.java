@@ -6,6 +6,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.wire.ClusterLevel;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
 
 /** The nodes of all copies of a range but one are up and respond, but their verdicts get lost. */
 class SilentCopiesTest {
@@ -24,6 +26,14 @@ class SilentCopiesTest {
     } finally {
       ClusterLevel.reached(ClusterLevel.highest());
     }
+  }
+
+  @Test
+  void norIfTheSilentNodeIsBeingDrained() {
+    Court court = new Court(1, 2);
+    court.world.after(
+        500, () -> court.commit(new MemberCommand.SetPhase(2, Member.Phase.DRAINING)));
+    goesOn(court);
   }
 
   private static void goesOn(Court court) {

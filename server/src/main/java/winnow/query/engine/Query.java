@@ -118,7 +118,7 @@ final class Query {
     analyzed = true;
   }
 
-  /** Says which views the statement reads that may show {@code _seq}. */
+  /** Says through which views the statement may follow {@code _seq}. */
   void setNumberedViews(Set<String> names) {
     numberedViews = names;
   }

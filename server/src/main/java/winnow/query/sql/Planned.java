@@ -17,7 +17,7 @@ import winnow.query.plan.Plan;
  *     their places
  * @param relations the tables and views that its user must have the right to read
  * @param reached those, and all that its views read
- * @param numberedViews the views among those that may show {@code _seq}
+ * @param numberedViews the views among those through which a job may follow {@code _seq}
  * @param viewsMayFail whether an error could come from a view's own expression
  */
 public record Planned(

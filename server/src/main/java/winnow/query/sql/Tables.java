@@ -177,7 +177,7 @@ final class Tables {
     Bound rows = bind(view).computed(statement.variables());
     Rel rel = new ConstantTimes(view).fix(rows.rel());
     statement.noteView(rel);
-    if (RowNumbers.mayReach(rel, rows.outputs())) {
+    if (RowNumbers.mayBeFollowed(rel, rows.outputs())) {
       statement.noteNumberedView(view.name());
     }
     Rel safe = statement.isForOutsider() && scope.view() == null ? Sealing.of(rel) : rel;

@@ -9,8 +9,10 @@ import java.util.TreeSet;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.wire.ClusterLevel;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Round;
 
 /**
@@ -70,7 +72,7 @@ final class AbsentCopies {
       others.addAll(now.copies());
     }
     others.remove(node);
-    boolean mayGoOn = !wait.disputed && 2 * others.size() <= state.cluster().active().size();
+    boolean mayGoOn = !wait.disputed && areAtMostHalf(others, state.cluster());
     boolean all = true;
     for (int other : others) {
       if (state.cluster().isUp(other)) {
@@ -83,6 +85,16 @@ final class AbsentCopies {
       }
     }
     return all;
+  }
+
+  /** Nodes that are leaving may still hold copies, but do not count against the rest. */
+  private static boolean areAtMostHalf(Set<Integer> nodes, Cluster cluster) {
+    long active =
+        nodes.stream()
+            .map(cluster::member)
+            .filter(member -> member != null && member.phase() == Member.Phase.ACTIVE)
+            .count();
+    return 2 * active <= cluster.active().size();
   }
 
   void heard(Report.Verdict verdict) {

@@ -5,14 +5,22 @@ import java.util.List;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
-/** Tells whether values may be made from {@code _seq}. In doubt they may. */
+/** Tells whether a job may follow {@code _seq} through a view. */
 public final class RowNumbers {
   private RowNumbers() {}
 
-  public static boolean mayReach(Rel rel, List<? extends Expr> values) {
+  public static boolean mayBeFollowed(Rel rel, List<? extends Expr> values) {
     BitSet numbers = new BitSet();
     collect(rel, numbers);
-    return Exprs.reads(values).intersects(numbers);
+    return Exprs.reads(values).intersects(numbers) || looksUpAPosition(rel, numbers);
+  }
+
+  private static boolean looksUpAPosition(Rel rel, BitSet numbers) {
+    return rel.inputs().stream().anyMatch(input -> looksUpAPosition(input, numbers))
+        || rel.exprs().stream()
+            .flatMap(expr -> expr.conjuncts().stream())
+            .map(Exprs::reads)
+            .anyMatch(reads -> reads.intersects(numbers) && reads.cardinality() > 1);
   }
 
   private static void collect(Rel rel, BitSet numbers) {
