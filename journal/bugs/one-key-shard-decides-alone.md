@@ -15,9 +15,16 @@ Second answers used to be ignored in a round with a dropped table. Now they are 
 **Wrong turns.** The leader first waited 50 ms before it asked the silent copies, which `SequencerTest` showed to delay a lone copy's round. Only a large cluster's leader waits now.
 A time limit on the second answer was not chosen, since a faulty copy may well be the fastest.
 
-**Cost.** A round takes as long as each range's second fastest copy. That was not measured.
+**Cost.** A round takes as long as each range's second fastest copy.
 The wait at first had no end, which [stopped healthy clusters](second-copy-holds-the-watermark.md).
 
 **Still open.** While only one copy of a range can answer, its wrong verdict is committed. Waiting for a second would stop the watermark meanwhile.
 A look-up by key takes the first copy's answer, so bad memory there makes it miss a row. No fix was tried for either.
 `WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` and `aLookUpFindsTheKeys…` show them.
+
+With all fixes up to b661075b, `winnow bench --rate 3M --keys random --rows 90M` shows no cost beyond its noise. The versions took turns on 32 cores, and every checked answer was right.
+
+| | M rows/s achieved | Node CPU-s per M rows | Acknowledged to readable: median, ms |
+|---|---|---|---|
+| 0.6.0 | 2.63, 2.81, 2.78 | 7.40, 6.36, 6.36 | 59, 57, 61 |
+| Mended | 2.95, 2.98, 2.98 | 6.27, 6.62, 6.51 | 47, 51, 47 |
