@@ -201,6 +201,30 @@ public final class ProcessCluster implements AutoCloseable {
     signal("STOP", node);
   }
 
+  /** Also waits for its threads to end their system calls, so that its files stand still. */
+  public void pauseWholly(int node) {
+    pause(node);
+    process(node).ifPresent(ProcessCluster::awaitStandstill);
+  }
+
+  private static void awaitStandstill(ProcessHandle process) {
+    Path tasks = Path.of("/proc/" + process.pid(), "task");
+    String[] threads = tasks.toFile().list();
+    while (threads != null
+        && Stream.of(threads).map(tasks::resolve).anyMatch(ProcessCluster::runs)) {
+      Pause.millis(5);
+    }
+  }
+
+  private static boolean runs(Path thread) {
+    try {
+      String stat = Files.readString(thread.resolve("stat"));
+      return "RSD".indexOf(stat.charAt(stat.lastIndexOf(')') + 2)) >= 0;
+    } catch (IOException ended) {
+      return false;
+    }
+  }
+
   public void resume(int node) {
     signal("CONT", node);
   }

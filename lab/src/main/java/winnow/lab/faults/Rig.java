@@ -191,7 +191,7 @@ public final class Rig implements AutoCloseable {
   }
 
   void backUp(int node) throws IOException {
-    cluster.pause(node);
+    cluster.pauseWholly(node);
     Folders.delete(backup(node));
     Folders.copy(cluster.folder(node), backup(node));
     cluster.resume(node);

@@ -38,7 +38,7 @@ class SoleVoterCopyTest {
     try (Client client = new Client(original.endpoints(), 0, 30)) {
       client.execute("CREATE TABLE t (id bigint PRIMARY KEY, sent_to text)");
     }
-    original.pause(0);
+    original.pauseWholly(0);
     Folders.copy(original.folder(0), copy.folder(0));
   }
 
