@@ -71,9 +71,17 @@ class MaterializedViewsTest {
     node.close();
   }
 
+  /** Waits until no file is a draft: a keeper writes one whenever it takes in new rows. */
   private List<Path> files() throws IOException {
-    try (Stream<Path> all = Files.list(dir.resolve("node-0/groups"))) {
-      return all.toList();
+    for (int tries = 0; ; tries++) {
+      try (Stream<Path> all = Files.list(dir.resolve("node-0/groups"))) {
+        List<Path> files = all.toList();
+        if (files.stream().noneMatch(file -> file.getFileName().toString().startsWith("draft"))) {
+          return files;
+        }
+        assertThat(tries).as("a draft is left among %s", files).isLessThan(200);
+      }
+      Pause.millis(50);
     }
   }
 
