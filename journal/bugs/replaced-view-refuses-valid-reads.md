@@ -11,5 +11,7 @@ The second part was missing at first: the tester of the last fixes (a model) got
 
 **Test.** `FollowingJobsTest.aViewThatShowsNoRowNumbersVoidsNoPosition`.
 
-**Still open.** A view that shows `_seq` is still refused for a bound of its own, or one beside it (`norDoesAViewVoidABoundOfItsOwn`). The plan in which bounds are checked no longer says where a view ends.
-The earlier fix stays, since it replaces a double count by an error that names the way out.
+**A view's own bound.** A view that shows `_seq` was still refused for its own bound, since a plan no longer says where a view ends. The statement is now planned once more without that view's constant bounds,
+and only that plan is held against the view's replacement (`norDoesAViewVoidABoundOfItsOwn`). Excusing a start that equals the view's bound would have been shorter, but hides a job's lower position (`aViewsOwnBoundExcuses…`).
+
+**Cost.** One more planning for each such view. A bound on the table itself is still refused if the same statement also reads a replaced view that shows that table's `_seq`.

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -110,9 +109,20 @@ class FollowingJobsTest {
     execute(admin, "CREATE VIEW v AS SELECT id, _seq AS seq FROM t");
     execute(admin, "CREATE OR REPLACE VIEW v AS SELECT id, _seq AS seq FROM t WHERE _seq >= 1");
 
-    KnownBug.shows(
-        "took the place of another",
-        () -> assertThat(rows(admin, "SELECT id FROM v")).containsExactly("2"));
+    assertThat(rows(admin, "SELECT id FROM v")).containsExactly("2");
+    assertThat(rows(admin, "SELECT id FROM v WHERE seq >= 0")).containsExactly("2");
+  }
+
+  @Test
+  void aViewsOwnBoundExcusesNoPositionFromOutsideIt() throws SQLException {
+    String view = "CREATE OR REPLACE VIEW v AS SELECT id, _seq AS seq FROM %s WHERE _seq >= 1";
+    execute(admin, view.formatted("t") + "; CREATE VIEW w AS SELECT * FROM v WHERE seq >= 1");
+    execute(admin, COPY + view.formatted("next"));
+
+    refused("22023", job, "SELECT id FROM v WHERE seq >= 1");
+    refused("22023", job, "SELECT id FROM v WHERE seq >= " + position);
+    refused("22023", job, "TABLE w");
+    assertThat(rows(job, "TABLE v")).hasSize(2);
   }
 
   @Test

@@ -9,6 +9,7 @@ import static winnow.query.engine.LowerBounds.call;
 import static winnow.query.engine.LowerBounds.uncast;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -23,6 +24,7 @@ import winnow.query.engine.LowerBounds.Start;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.sql.NumberedViews;
 
 /**
  * Refuses a statement that asks for a table's rows from one of its {@link VoidPositions}, as a job
@@ -37,20 +39,31 @@ final class Followers {
 
   private final Query query;
   private final StartPositions positions;
+  private final Function<Plan.Scan, VoidPositions> voidPositions;
   private int addedBounds;
 
-  private Followers(Query query) {
+  private Followers(Query query, Function<Plan.Scan, VoidPositions> voidPositions) {
     this.query = query;
+    this.voidPositions = voidPositions;
     this.positions = new StartPositions(query);
   }
 
   /** Takes a planner's plan. */
-  static void requireStartsKept(Query query, Plan plan) {
+  static void requireStartsKept(Query query, Plan plan, NumberedViews views) {
+    new Followers(query, scan -> new VoidPositions(query, scan, views.unbounded(), true))
+        .check(plan);
+    views
+        .bounded()
+        .forEach(
+            (view, unbounded) ->
+                new Followers(query, scan -> new VoidPositions(query, scan, Set.of(view), false))
+                    .check(unbounded));
+  }
+
+  private void check(Plan plan) {
     if (Plans.has(
-        plan,
-        each -> each instanceof Plan.Scan scan && new VoidPositions(query, scan).mayExist())) {
-      Followers followers = new Followers(query);
-      followers.check(followers.withArguments(plan), OPEN);
+        plan, each -> each instanceof Plan.Scan scan && voidPositions.apply(scan).mayExist())) {
+      check(withArguments(plan), OPEN);
     }
   }
 
@@ -69,7 +82,7 @@ final class Followers {
         };
     Start start = new All(List.of(above, LowerBounds.of(condition, true)));
     if (plan instanceof Plan.Scan scan) {
-      VoidPositions voided = new VoidPositions(query, scan);
+      VoidPositions voided = voidPositions.apply(scan);
       WinnowException refusal = voided.mayExist() ? voided.refusal(firstSeq(start, scan)) : null;
       if (refusal != null) {
         throw refusal;
@@ -187,7 +200,7 @@ final class Followers {
       case Any any -> {
         List<Long> each = any.terms().stream().map(term -> firstSeq(term, scan)).sorted().toList();
         yield each.stream()
-            .filter(seq -> new VoidPositions(query, scan).refusal(seq) != null)
+            .filter(seq -> voidPositions.apply(scan).refusal(seq) != null)
             .findFirst()
             .orElse(each.isEmpty() ? 0 : each.getFirst());
       }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -26,6 +25,7 @@ import winnow.query.plan.Plan;
 import winnow.query.read.ExpiredRows;
 import winnow.query.read.Fragment;
 import winnow.query.read.ReadPlan;
+import winnow.query.sql.NumberedViews;
 import winnow.query.sql.Schemas;
 import winnow.query.sql.catalog.SystemRows;
 import winnow.verdict.index.Sought;
@@ -48,7 +48,7 @@ final class Query {
   private final List<Batches> inputs = new ArrayList<>();
 
   private final UnreadRows unread;
-  private Set<String> numberedViews = Set.of();
+  private NumberedViews numberedViews = NumberedViews.NONE;
   private boolean analyzed;
 
   /** The read whose batches are the result, if no operator holds or multiplies them on the way. */
@@ -119,12 +119,8 @@ final class Query {
   }
 
   /** Says through which views the statement may follow {@code _seq}. */
-  void setNumberedViews(Set<String> names) {
-    numberedViews = names;
-  }
-
-  Set<String> numberedViews() {
-    return numberedViews;
+  void setNumberedViews(NumberedViews views) {
+    numberedViews = views;
   }
 
   boolean usesCache() {
@@ -147,7 +143,7 @@ final class Query {
     Plan bound = KeptPlans.bind(this, plan, true);
     // Only now is the watermark settled, and with it each floor.
     if (context.checksPositions()) {
-      Followers.requireStartsKept(this, plan);
+      Followers.requireStartsKept(this, plan, numberedViews);
       Plans.scans(bound)
           .forEach(
               scan ->

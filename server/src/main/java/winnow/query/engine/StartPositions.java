@@ -41,7 +41,7 @@ record StartPositions(Query query) {
       return 0;
     }
     ArrivalBound test = bound.byArrival();
-    long floor = new VoidPositions(query, followed).floor();
+    long floor = VoidPositions.floor(query, followed);
     if (!bound.counts() || (test != null && floor == 0)) {
       return 0;
     }
@@ -108,7 +108,7 @@ record StartPositions(Query query) {
 
   /** A position that is an expired row's number would be NULL, and no row would pass it. */
   private void requirePositionKept(Plan position, Plan.Scan scan) {
-    long floor = new VoidPositions(query, scan).floor();
+    long floor = VoidPositions.floor(query, scan);
     if (floor == 0) {
       return;
     }

@@ -1,6 +1,7 @@
 package winnow.query.engine;
 
 import com.google.common.primitives.Longs;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -16,23 +17,31 @@ import winnow.query.read.ExpiredRows;
 /**
  * The positions from which a job that follows a table cannot go on, because it would miss rows or
  * see some again: those below the floor, of an earlier table of this name, or in a restore's gap.
+ *
+ * @param views those whose replacement counts
+ * @param ofTable whether what has happened to the table itself counts too
  */
-record VoidPositions(Query query, Plan.Scan scan) {
+record VoidPositions(Query query, Plan.Scan scan, Set<String> views, boolean ofTable) {
   boolean mayExist() {
-    return floor() > 0 || (showsWinners() && (replacedAt() > 0 || Restoration.hasGaps(catalog())));
+    return (showsWinners() && replacedAt() > 0)
+        || (ofTable && (floor() > 0 || (showsWinners() && Restoration.hasGaps(catalog()))));
+  }
+
+  private long floor() {
+    return floor(query, scan);
   }
 
   /** 0 for a scan that can have no bound below a floor. */
-  long floor() {
+  static long floor(Query query, Plan.Scan scan) {
     RowFloor floor = query.floorOf(scan);
-    return scan.mode() != Plan.Mode.KEYS && readsNumbers() && floor.isWholeAt(query.watermark())
+    return scan.mode() != Plan.Mode.KEYS && readsNumbers(scan) && floor.isWholeAt(query.watermark())
         ? floor.at(query.watermark())
         : 0;
   }
 
   /** Null if a read may start here. From 0, or from the floor, it asks for all that is left. */
   @Nullable WinnowException refusal(long firstSeq) {
-    if (firstSeq > 0 && firstSeq < floor()) {
+    if (ofTable && firstSeq > 0 && firstSeq < floor()) {
       return ExpiredRows.missedByFollower(scan.table(), firstSeq, floor());
     } else if (firstSeq <= floor() || !showsWinners()) {
       return null;
@@ -43,7 +52,7 @@ record VoidPositions(Query query, Plan.Scan scan) {
               .formatted(scan.table().name(), replacedAt()),
           "must start again from 0");
     }
-    Restoration.Gap gap = Restoration.gapAround(catalog(), firstSeq);
+    Restoration.Gap gap = ofTable ? Restoration.gapAround(catalog(), firstSeq) : null;
     return gap == null
         ? null
         : refusal(
@@ -63,8 +72,8 @@ record VoidPositions(Query query, Plan.Scan scan) {
 
   /** When the table, or a view on the way to it, took its name or got its query. */
   private long replacedAt() {
-    long replacedAt = replacedAt(scan.table().id(), scan.table().name());
-    for (String name : query.numberedViews()) {
+    long replacedAt = ofTable ? replacedAt(scan.table().id(), scan.table().name()) : 0;
+    for (String name : views) {
       View view = catalog().views().get(name);
       if (view != null
           && Relations.reached(catalog(), view.sources()).contains(scan.table().id())) {
@@ -84,10 +93,10 @@ record VoidPositions(Query query, Plan.Scan scan) {
 
   /** Only winners come again in a copy, or when feeds resend what a backup lacks. */
   private boolean showsWinners() {
-    return scan.mode() != Plan.Mode.EXCLUDED && scan.mode() != Plan.Mode.KEYS && readsNumbers();
+    return scan.mode() != Plan.Mode.EXCLUDED && scan.mode() != Plan.Mode.KEYS && readsNumbers(scan);
   }
 
-  private boolean readsNumbers() {
+  private static boolean readsNumbers(Plan.Scan scan) {
     return scan.columns().contains(Plan.Scan.SEQ);
   }
 

@@ -1,5 +1,6 @@
 package winnow.query.sql;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import winnow.base.row.Type;
 import winnow.query.sql.rel.Leakproof;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
+import winnow.query.sql.rel.RowNumbers;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Term;
 
@@ -23,6 +25,7 @@ final class BindingContext {
   private final Parameters parameters;
   private final Set<String> named = new TreeSet<>();
   private final Set<String> numberedViews = new HashSet<>();
+  private final Set<String> boundedViews = new HashSet<>();
   private final Set<String> reached = new TreeSet<>();
   private final IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents =
       new IdentityHashMap<>();
@@ -31,6 +34,7 @@ final class BindingContext {
   private final boolean forOutsider;
   private final Set<Long> outgrownViews = new HashSet<>();
   private boolean expandsViews = true;
+  private @Nullable String unboundedView;
   private boolean readsCatalog;
   private boolean viewsMayFail;
 
@@ -97,8 +101,24 @@ final class BindingContext {
     viewsMayFail = viewsMayFail || Leakproof.mayReveal(rows);
   }
 
-  void noteNumberedView(String name) {
-    numberedViews.add(name);
+  /** Notes a view through which a job may follow {@code _seq}, and gives the rows to use. */
+  Rel numberedView(String name, Rel rows) {
+    Rel unbounded = RowNumbers.withoutConstantBounds(rows);
+    (unbounded.equals(rows) ? numberedViews : boundedViews).add(name);
+    return name.equals(unboundedView) ? unbounded : rows;
+  }
+
+  /** The numbered views that have constant bounds of their own. */
+  Set<String> boundedViews() {
+    return Set.copyOf(boundedViews);
+  }
+
+  /** For binding the statement again, as if this view had no bounds of its own. */
+  BindingContext withoutBoundsOf(String view) {
+    BindingContext again =
+        new BindingContext(schemas, new ArrayList<>(parameters.types()), forOutsider);
+    again.unboundedView = view;
+    return again;
   }
 
   Set<String> numberedViews() {

@@ -29,5 +29,5 @@ public record Planned(
     Explain explain,
     Set<String> relations,
     Set<String> reached,
-    Set<String> numberedViews,
+    NumberedViews numberedViews,
     boolean viewsMayFail) {}

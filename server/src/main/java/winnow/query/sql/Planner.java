@@ -71,8 +71,7 @@ public final class Planner {
       bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
     }
     List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
-    Rel rel = PushDown.rewrite(bound.rel(), outputs, statement.variables(), schemas.tableRows());
-    Plan plan = new Lowering(statement.variables()).plan(rel, outputs);
+    Plan plan = lower(bound, statement);
     Typing.checkArrays(plan, statement.readsCatalog());
     Tables.requireReadable(plan, schemas.catalog().names());
     List<Field> fields = new ArrayList<>();
@@ -90,8 +89,25 @@ public final class Planner {
         // The counts and keys of a run tell of rows that a view leaves out.
         statement.relations(explain == Explain.ANALYZE),
         statement.relations(true),
-        statement.numberedViews(),
+        numberedViews(query, statement),
         statement.viewsMayFail());
+  }
+
+  private static Plan lower(Bound bound, BindingContext statement) {
+    List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
+    Rel rel =
+        PushDown.rewrite(
+            bound.rel(), outputs, statement.variables(), statement.schemas().tableRows());
+    return new Lowering(statement.variables()).plan(rel, outputs);
+  }
+
+  private static NumberedViews numberedViews(QuerySyntax query, BindingContext statement) {
+    Map<String, Plan> bounded = new HashMap<>();
+    for (String view : statement.boundedViews()) {
+      BindingContext again = statement.withoutBoundsOf(view);
+      bounded.put(view, lower(new QueryBinder(again).bind(query, Scope.EMPTY), again));
+    }
+    return new NumberedViews(statement.numberedViews(), Map.copyOf(bounded));
   }
 
   /** PostgreSQL reads a select list before its WHERE clause, so that is left out. */
