@@ -12,6 +12,6 @@ A query whose columns change within the transaction that prepared it gets `40001
 
 **Tests.** `ChangedTableTest`. `SwappedCopyTest` no longer lets its feeds get `42P01`.
 `winnow promises` still demanded `42P01` of a write that races with a drop, and so failed the full check. It now demands a conflict, and takes `42P01` only if the name is left without a table.
-It also takes `40003`, and then drops that table unchecked, which its reviewer (a model) found looser than before.
+At first it also took any `40003`, and then dropped that table unchecked, which its reviewer (a model) found looser than before. It now takes only the one that names the drop, and goes on to check the new table.
 
 **Cost.** A write with a bad row may take one read of the ledger.

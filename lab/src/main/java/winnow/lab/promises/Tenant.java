@@ -36,6 +36,9 @@ final class Tenant {
   private static final String CONFLICT = "40001";
   private static final String UNKNOWN = "40003";
 
+  /** An unknown outcome that needs no fault: the row went with its table, or never reached it. */
+  private static final String GONE_EITHER_WAY = UNKNOWN + "/dropped";
+
   private final History history;
   private final Endpoints endpoints;
   private final String name;
@@ -119,7 +122,7 @@ final class Tenant {
     boolean drops = change.startsWith("DROP");
     List<String> allowed = new ArrayList<>(before);
     allowed.addAll(outcomes());
-    allowed.addAll(drops ? List.of(CONFLICT, UNKNOWN) : List.of());
+    allowed.addAll(drops ? List.of(CONFLICT, GONE_EITHER_WAY) : List.of());
     int racing = ++writes;
     long delayMillis = random.nextInt(RACE_MILLIS);
     // The feed's node has just read the ledger, and so has every excuse to miss the change.
@@ -129,7 +132,7 @@ final class Tenant {
             () -> {
               Pause.millis(delayMillis);
               String sql = insert("", -racing, racing);
-              return countRow(racer.probe(sql, Set.copyOf(allowed), () -> racer.run(sql)));
+              return countRow(racer.probe(sql, Set.copyOf(allowed), () -> race(racer, sql)));
             },
             job -> Thread.ofPlatform().daemon().start(job));
     try {
@@ -138,12 +141,20 @@ final class Tenant {
     } finally {
       race.join();
     }
-    String outcome = require(race.join());
-    if (outcome.equals(UNKNOWN)) {
-      throw new SQLException("a fault may have sent the row to the new table", UNKNOWN);
-    }
-    if (outcome.equals(DONE) && exists && (!drops || holds(admin, -racing))) {
+    if (require(race.join()).equals(DONE) && exists && (!drops || holds(admin, -racing))) {
       winners.put(-racing, racing);
+    }
+  }
+
+  private static String race(Link racer, String sql) throws SQLException {
+    try {
+      return racer.run(sql);
+    } catch (SQLException failure) {
+      if (UNKNOWN.equals(failure.getSQLState())
+          && String.valueOf(failure.getMessage()).contains("the table has been dropped")) {
+        throw new SQLException(failure.getMessage(), GONE_EITHER_WAY, failure);
+      }
+      throw failure;
     }
   }
 
@@ -247,7 +258,7 @@ final class Tenant {
   private Probe countRow(Probe write) {
     if (write.succeeded()) {
       history.otherRows.incrementAndGet();
-    } else if (!write.isAllowed() || write.outcome().equals(UNKNOWN)) {
+    } else if (!write.isAllowed() || write.outcome().equals(GONE_EITHER_WAY)) {
       history.otherRowsInDoubt.incrementAndGet();
     }
     return write;
