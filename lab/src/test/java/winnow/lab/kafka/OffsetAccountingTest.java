@@ -20,6 +20,13 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -216,7 +223,16 @@ class OffsetAccountingTest {
       throws Exception {
     int port = ProcessCluster.freePort(5);
     String unreachable = "127.0.0.1:" + (port + 4);
-    try (Broker own = new Broker(folder.resolve("first"), port, Map.of())) {
+    Map<String, String> withRights =
+        Map.of(
+            "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+            "allow.everyone.if.no.acl.found", "true");
+    AclBinding denied = onCluster(AclOperation.DESCRIBE, AclPermissionType.DENY);
+    try (Broker own = new Broker(folder.resolve("first"), port, withRights)) {
+      own.admin()
+          .createAcls(List.of(onCluster(AclOperation.ALL, AclPermissionType.ALLOW), denied))
+          .all()
+          .get();
       own.committed("none");
       own.createTopic("anew", 1);
       subscribe("anew", own.plain, "anew", "enabled false");
@@ -234,9 +250,14 @@ class OffsetAccountingTest {
         String waiting =
             "SELECT name FROM sys.subscriptions WHERE this_node LIKE '%" + unreachable + "%'";
         await(() -> rows(db, read).isEmpty() && rows(db, waiting).isEmpty(), false);
+        // Without the right to ask the controller, nothing shows that this view is current.
         KnownBug.shows(
             "rows of the new topic",
             () -> assertThat(rows(db, read)).as("rows of the new topic").containsExactly("1"));
+
+        own.admin().deleteAcls(List.of(denied.toFilter())).all().get();
+        assertThat(idsUpTo("anew", 1)).isEqualTo("1");
+        assertThat(rows(db, "SELECT kafka_partition FROM anew_rejected")).containsExactly("-1");
       } finally {
         second.shutdown();
         second.awaitShutdown();
@@ -259,9 +280,32 @@ class OffsetAccountingTest {
 
     execute(db, "ALTER TABLE heir_rejected EXPIRE BEFORE " + between);
 
-    KnownBug.shows(
-        "rejected messages",
-        () -> assertThat(rows(db, rejected)).as("rejected messages").containsExactly("bad"));
+    assertThat(rows(db, rejected)).containsExactly("bad");
+    retry("heir", "consumers 1");
+    assertThat(rows(db, "SELECT kafka_offset FROM heir_retried")).containsExactly("0");
+  }
+
+  @Test
+  void aTakenMessageThatIsReadAgainAfterAClosingIsNotRetriedAgain() throws Exception {
+    broker.createTopic("once", 1);
+    send(new ProducerRecord<>("once", 0, NOW - 3 * DAY_MILLIS, "", "{\"id\":1,\"fee\":1}"));
+    subscribe("once", "once", "consumers 1");
+    await(() -> broker.committed(group("once")), 1L);
+    disable("once");
+    retry("once", "unknown_fields skip");
+    execute(
+        db,
+        "ALTER TABLE once_rejected CLOSE kafka_time BEFORE '%s'"
+            .formatted(Instant.ofEpochMilli(NOW - DAY_MILLIS)));
+    commit("once", 0, "");
+    execute(db, "ALTER SUBSCRIPTION once RESET (unknown_fields); ALTER SUBSCRIPTION once ENABLE");
+    await(() -> broker.committed(group("once")), 1L);
+    disable("once");
+
+    retry("once", "unknown_fields skip");
+
+    assertThat(rows(db, "SELECT id FROM raw.once")).containsExactly("1");
+    assertThat(rows(db, "SELECT kafka_offset FROM once_rejected")).containsExactly("0");
   }
 
   @Test
@@ -396,6 +440,12 @@ class OffsetAccountingTest {
             .formatted(broker.plain));
     assertThat(idsUpTo("many", 3)).isEqualTo("0 1 2 3");
     assertThat(rows(db, "SELECT message FROM many_rejected")).containsExactly("bad");
+  }
+
+  private static AclBinding onCluster(AclOperation operation, AclPermissionType permission) {
+    return new AclBinding(
+        new ResourcePattern(ResourceType.CLUSTER, "kafka-cluster", PatternType.LITERAL),
+        new AccessControlEntry("User:*", "*", operation, permission));
   }
 
   private static int leaderOf(String topic) throws Exception {

@@ -82,24 +82,32 @@ class OldSubscriptionsTest {
   void aRejectedTableThatWasClosedByOffsetBlocksNothing(@TempDir Path dir) throws Exception {
     try (EmbeddedNode node = EmbeddedNode.start(dir);
         Connection db = node.connect(0)) {
+      long sentMillis = System.currentTimeMillis();
       broker.createTopic("shut", 1);
       subscribe(db, "shut", "enabled false");
       long table =
           number(db, "SELECT min(table_id) FROM sys.columns WHERE table_name = 'shut_rejected'");
       // The entry that 0.6.0 made for a statement that is now refused.
       node.ledger().propose(new ClosingCommand.CloseBefore(table, OFFSET_COLUMN, 5)).get();
-      send("shut", "bad", "{\"id\":1}");
+      try (var producer = broker.producer(Map.of())) {
+        for (String message : List.of("{}", "{}", "{}", "{\"id\":9}")) {
+          producer.send(new ProducerRecord<>("shut", 0, sentMillis, "", message)).get();
+        }
+      }
       execute(db, "ALTER SUBSCRIPTION shut ENABLE");
 
       String group = rows(db, "SELECT consumer_group FROM sys.subscriptions").getFirst();
-      String blocked =
-          "SELECT this_node FROM sys.subscriptions WHERE this_node LIKE '%closed before 5%'";
-      await(() -> broker.committed(group) == 2 || !rows(db, blocked).isEmpty(), true);
-      long passed = broker.committed(group);
-      execute(db, "DROP SUBSCRIPTION shut");
+      await(() -> broker.committed(group), 4L);
+      assertThat(rows(db, "SELECT left(error, 25) FROM shut_rejected ORDER BY 1"))
+          .containsExactly(
+              "its partition 0, offset 0",
+              "its partition 0, offset 1",
+              "its partition 0, offset 2");
 
-      KnownBug.shows(
-          "messages passed", () -> assertThat(passed).as("messages passed").isEqualTo(2));
+      execute(db, "ALTER SUBSCRIPTION shut SET (enabled false, map 'id = $offset')");
+      execute(db, "ALTER SUBSCRIPTION shut RETRY REJECTED");
+      await(() -> rows(db, "SELECT id FROM shut ORDER BY id"), List.of("0", "1", "2", "9"));
+      execute(db, "DROP SUBSCRIPTION shut");
     }
   }
 

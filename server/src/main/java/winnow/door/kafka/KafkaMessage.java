@@ -46,6 +46,11 @@ record KafkaMessage(
     return bytes == null ? 0 : bytes.length;
   }
 
+  KafkaMessage at(int inPartition, long atOffset, long atMillis) {
+    return new KafkaMessage(
+        inPartition, atOffset, atMillis, key, value, headers, problem, occasion);
+  }
+
   KafkaMessage rejected(String why) {
     return new KafkaMessage(partition, offset, timeMillis, key, value, headers, why, occasion);
   }

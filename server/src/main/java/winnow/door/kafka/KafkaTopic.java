@@ -79,18 +79,43 @@ record KafkaTopic(
 
   /**
    * The latest view that any of its brokers has. One that is cut off from Kafka's controller goes
-   * on answering with an old view, so this fails unless all of them answer.
+   * on answering with an old view, so this fails unless all of them answer, or the controller
+   * confirms that one of them is up to date.
    */
   KafkaTopic newest(BrokerLink link) throws IOException {
     KafkaTopic newest = this;
+    List<Node> answered = new ArrayList<>();
+    IOException silence = null;
     for (Node broker : brokers) {
-      KafkaTopic view = askOne(link, broker, name);
-      if (view.partitions > 0 && newest.partitions > 0 && !view.id.equals(newest.id)) {
-        throw new IOException("the brokers disagree on the id of topic " + name);
+      KafkaTopic view;
+      try {
+        view = askOne(link, broker, name);
+      } catch (IOException failure) {
+        silence = failure;
+        continue;
       }
-      newest = view.changes > newest.changes ? view : newest;
+      answered.add(broker);
+      newest = newest.laterOf(view);
     }
-    return newest;
+    if (silence == null) {
+      return newest;
+    }
+    for (Node broker : answered) {
+      if (KafkaController.confirms(link, broker)) {
+        KafkaTopic current = askOne(link, broker, name);
+        if (current.id.equals(newest.id)) {
+          return newest.laterOf(current);
+        }
+      }
+    }
+    throw silence;
+  }
+
+  private KafkaTopic laterOf(KafkaTopic other) throws IOException {
+    if (partitions > 0 && other.partitions > 0 && !id.equals(other.id)) {
+      throw new IOException("the brokers disagree on the id of topic " + name);
+    }
+    return other.changes > changes ? other : this;
   }
 
   private static KafkaTopic askOne(BrokerLink link, Node asked, String name) throws IOException {

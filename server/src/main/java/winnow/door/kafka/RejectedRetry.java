@@ -47,8 +47,8 @@ final class RejectedRetry {
   private final MessageRows rows;
   private final KafkaBudget budget;
 
-  /** Each message in hand, with the time in its rejected row. */
-  private final Map<KafkaMessage, Long> inHand = new LinkedHashMap<>();
+  /** Each message in hand, with the key of its rejected row. */
+  private final Map<KafkaMessage, Rejections.Key> inHand = new LinkedHashMap<>();
 
   private long bytesInHand;
 
@@ -105,9 +105,8 @@ final class RejectedRetry {
   }
 
   /**
-   * Both tables outlive subscriptions, so only what this one wrote counts. Its row for a message
-   * that an earlier one rejected too is among the excluded. A message of which only the start was
-   * kept could read as other rows than it had.
+   * Both tables outlive subscriptions, so only what this one wrote counts. A message of which only
+   * the start was kept could read as other rows than it had.
    */
   private String waitingSql() {
     Catalog catalog = sessions.ledger().state().catalog();
@@ -116,22 +115,19 @@ final class RejectedRetry {
     return """
         SELECT kafka_partition, kafka_offset, kafka_time, kafka_key, raw, kafka_headers, error FROM public.%1$s r
         WHERE topic = $1 AND length(raw) < %2$s AND error NOT LIKE '%%%3$s%%'
-          AND (kafka_partition, kafka_offset, kafka_time, %4$s) IN (
-            SELECT kafka_partition, kafka_offset, kafka_time, %4$s FROM raw.%1$s WHERE topic = $1 AND _seq >= %5$s)
+          AND r._seq >= %4$s
           AND NOT EXISTS (
-            SELECT 1 FROM public.%6$s t
+            SELECT 1 FROM public.%5$s t
             WHERE t.topic = r.topic AND t.kafka_partition = r.kafka_partition AND t.kafka_offset = r.kafka_offset
-              AND t.kafka_time = r.kafka_time AND t._seq >= %7$s AND (t.error IS NULL OR t.retried_at >= '%8$s'))
+              AND t.kafka_time = r.kafka_time AND t._seq >= %4$s AND (t.error IS NULL OR t.retried_at >= '%6$s'))
         ORDER BY r._seq
         """
         .formatted(
             Identifiers.quote(rejected.name()),
             Rejections.MAX_KEPT_BYTES,
             FetchedMessages.TOO_LARGE.replace("%s", "%"),
-            Rejections.digestSql(rejected),
             RejectionTables.firstSeq(subscription),
             Identifiers.quote(retried.name()),
-            RejectionTables.firstSeq(subscription),
             Instant.EPOCH.plus(subscription.retryMicros(), ChronoUnit.MICROS));
   }
 
@@ -139,19 +135,23 @@ final class RejectedRetry {
     if (inHand.isEmpty()) {
       budget.reserve(0);
     }
-    long micros = ValueWriter.longAt(batch.column(2), row);
+    var key =
+        new Rejections.Key(
+            (int) ValueWriter.longAt(batch.column(0), row),
+            ValueWriter.longAt(batch.column(1), row),
+            ValueWriter.longAt(batch.column(2), row));
     String error = new String(Objects.requireNonNull(bytes(batch.column(6), row)), UTF_8);
     KafkaMessage message =
         new KafkaMessage(
-            (int) ValueWriter.longAt(batch.column(0), row),
-            ValueWriter.longAt(batch.column(1), row),
-            Rejections.messageMillis(micros, error),
+            key.partition(),
+            key.offset(),
+            key.micros() / 1000,
             bytes(batch.column(3), row),
             bytes(batch.column(4), row),
             bytes(batch.column(5), row),
             "",
             "");
-    inHand.put(message, micros);
+    inHand.put(Rejections.original(message, error), key);
     bytesInHand += message.sizeBytes();
   }
 
@@ -190,8 +190,8 @@ final class RejectedRetry {
     long retriedAt = Math.max(subscription.retryMicros(), target.firstOpen("retried_at"));
     OpenRows outcomes = new OpenRows(target.table());
     inHand.forEach(
-        (message, micros) -> {
-          Rejections.addKey(subscription.topic(), message, micros, outcomes.columns);
+        (message, key) -> {
+          Rejections.addKey(subscription.topic(), key, outcomes.columns);
           outcomes.columns[4].addLong(retriedAt);
           String error = errors.get(message);
           if (error != null) {
