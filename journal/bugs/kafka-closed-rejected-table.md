@@ -12,5 +12,5 @@
 
 **Cost.** While a subscription writes to them, `NAME_rejected` closes only by `kafka_time`, and `NAME_retried` only by `retried_at`.
 
-**Still open.** If 0.6.0 closed `NAME_rejected` by offset or partition, a bad message below that bound still stops the subscription.
-Drop it, rename that table, and create it anew. `OldSubscriptionsTest.aRejectedTableThatWasClosed…` shows it.
+**Closed by 0.6.0.** That release also let the table be closed by offset or partition. A row then gets the first open one in the same way, and a retry takes `$offset` and `$partition` from its error.
+`OldSubscriptionsTest.aRejectedTableThatWasClosed…` shows it.

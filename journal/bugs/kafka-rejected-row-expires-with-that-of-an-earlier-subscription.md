@@ -6,6 +6,8 @@
 
 **Cause.** The second row is a duplicate of the first. `Rejections.displaced` accepts the older winner, and a retry reads only winners.
 
-**Open.** No fix has been tried.
+**Fix.** A winner from before the subscription's first number counts as another's, so the new row moves to the next microsecond. A retry reads just the winners from that number on.
 
-**Test.** `OffsetAccountingTest.aRejectedMessageKeepsItsRowWhenThoseOfAnEarlierSubscriptionExpire`, a known bug.
+**Cost.** A message has a row for each subscription that rejected it. A subscription from before the upgrade was finalized [has no first number](kafka-retry-mixes-subscriptions.md), and still shares its predecessor's row.
+
+**Tests.** `OffsetAccountingTest.aRejectedMessageKeepsItsRowWhenThoseOfAnEarlierSubscriptionExpire`. `OldSubscriptionsTest.aRejectedMessageKeepsItsRow…` shows what is still open.

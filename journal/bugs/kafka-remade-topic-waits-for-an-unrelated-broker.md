@@ -6,6 +6,14 @@
 
 **Cause.** `Subscriber.consume` believes another topic id only after `KafkaTopic.newest` has heard from every broker. `TopicReader.leaveMissingOffset` asks the same before a rewind.
 
-**Open.** Asking only the brokers that answer, or the topic's leaders, is not safe: a broker with an old view names the deleted topic, and itself as its leader. Topic ids have no order that would show this.
+**Fix.** If a broker is silent, Kafka's controller is asked, through one that answers, how far that one has fetched the metadata log (`KafkaController`). If it has all that was decided before, its view counts.
+Finding a start and going back use the same rule. A broker applies what it has fetched a moment later, and the controller does not report that.
 
-**Test.** `OffsetAccountingTest.aRemadeTopicIsReadWhileAnUnrelatedBrokerIsUnreachable`, a known bug.
+**Not chosen.** Asking only the brokers that answer, or the topic's leaders, is not safe: a broker with an old view names the deleted topic, and itself as its leader. Topic ids have no order that would show this.
+
+**Cost.** Up to 40 s for each silent broker, and three more requests.
+
+**Still open.** The controller answers only an account that may describe the cluster, and not at all with ZooKeeper. Those subscriptions still wait for every broker.
+Remembering which brokers have shown the known id would help them where one of those answers. That was not tried.
+
+**Test.** `OffsetAccountingTest.aRemadeTopicIsReadWhileAnUnrelatedBrokerIsUnreachable`: first without that right, as a known bug, and then with it.

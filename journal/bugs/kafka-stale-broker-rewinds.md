@@ -11,4 +11,4 @@ Waiting for a leader with the position's epoch was not chosen: a Kafka that is r
 
 **Test.** `OffsetAccountingTest.aBrokerWithAnOldViewRewindsNothing`.
 
-**Cost.** Those three steps need an answer from every broker that is listed as alive.
+**Cost.** Those three steps need an answer from every broker that is listed as alive, or [the controller's word](kafka-remade-topic-waits-for-an-unrelated-broker.md).

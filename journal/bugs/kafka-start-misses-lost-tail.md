@@ -15,3 +15,6 @@ A subscription from before the upgrade was finalized gets its epoch at its first
 
 **Still open.** If a subscription from before the upgrade was finalized loses the tail before its first fetch, it skips the new messages below its start.
 `OldSubscriptionsTest.aTailThatIsLost…` shows it.
+
+**Why no fix is possible.** 0.6.0 stored only the offset. Take a start at 2, and a log of A in epoch 0, then B and C in epoch 1. Either the subscription was made after B, and B must not be stored.
+Or it was made when the log was A, X, which then lost X, and B must be stored. The ledger and the broker's log are the same in both, and producers choose the messages' times.

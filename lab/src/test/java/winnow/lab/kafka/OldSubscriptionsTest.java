@@ -63,18 +63,52 @@ class OldSubscriptionsTest {
   @Test
   void aRetryTakesNoMessageOfAnEarlierSubscription() throws Exception {
     try (Connection db = unfinalized.connect(0)) {
+      succeedOneThatRejected(db, "again");
+      retry(db, "again");
+      assertThat(idsUpTo(db, "again", 2)).containsExactly("2");
+
+      // In a new topic, an offset below the start is its own.
+      execute(db, "ALTER SUBSCRIPTION again RESET (unknown_fields)");
+      broker.deleteTopic("again");
       broker.createTopic("again", 1);
-      send("again", "{\"id\":1,\"fee\":1}", "{\"id\":2}");
-      subscribe(db, "again", "start_offset 0");
-      await(() -> number(db, "SELECT count(*) FROM again_rejected"), 1L);
-      execute(db, "DROP SUBSCRIPTION again; DROP TABLE again");
-      subscribe(db, "again", "start_offset 1, unknown_fields skip");
+      send("again", "{\"id\":3,\"fee\":1}");
+      await(() -> number(db, "SELECT count(raw) FROM again_rejected"), 2L);
+      retry(db, "again");
+      assertThat(idsUpTo(db, "again", 3)).containsExactly("2", "3");
+    }
+  }
 
-      execute(db, "ALTER SUBSCRIPTION again RETRY REJECTED");
-      await(() -> number(db, "SELECT count(*) FROM sys.subscriptions WHERE retrying_rejected"), 0L);
+  @Test
+  void aRetryAfterAnExpiryTakesNoMessageOfAnEarlierSubscription() throws Exception {
+    try (Connection db = unfinalized.connect(0)) {
+      succeedOneThatRejected(db, "expired");
+      long first = number(db, "SELECT min(_seq) FROM expired_rejected");
+      execute(db, "ALTER TABLE expired_rejected EXPIRE BEFORE " + first);
+      retry(db, "expired");
 
-      List<String> ids = idsUpTo(db, "again", 2);
+      List<String> ids = idsUpTo(db, "expired", 2);
       KnownBug.shows("but was: [\"1\", \"2\"]", () -> assertThat(ids).isEqualTo(List.of("2")));
+    }
+  }
+
+  @Test
+  void aRejectedMessageKeepsItsRowWhenThoseOfAnEarlierSubscriptionExpire() throws Exception {
+    try (Connection db = unfinalized.connect(0)) {
+      broker.createTopic("heir", 1);
+      send("heir", "bad");
+      subscribe(db, "heir", "consumers 1");
+      await(() -> number(db, "SELECT count(*) FROM heir_rejected"), 1L);
+      execute(db, "DROP SUBSCRIPTION heir; DROP TABLE heir");
+      long between = number(db, "SELECT watermark()");
+      subscribe(db, "heir", "consumers 1");
+      String group =
+          rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = 'heir'").getFirst();
+      await(() -> broker.committed(group), 1L);
+
+      execute(db, "ALTER TABLE heir_rejected EXPIRE BEFORE " + between);
+
+      long named = number(db, "SELECT count(*) FROM heir_rejected");
+      KnownBug.shows("rejected rows", () -> assertThat(named).as("rejected rows").isOne());
     }
   }
 
@@ -109,6 +143,21 @@ class OldSubscriptionsTest {
       await(() -> rows(db, "SELECT id FROM shut ORDER BY id"), List.of("0", "1", "2", "9"));
       execute(db, "DROP SUBSCRIPTION shut");
     }
+  }
+
+  private static void succeedOneThatRejected(Connection db, String name) throws Exception {
+    broker.createTopic(name, 1);
+    send(name, "{\"id\":1,\"fee\":1}", "{\"id\":2}");
+    subscribe(db, name, "start_offset 0");
+    await(() -> number(db, "SELECT count(*) FROM " + name + "_rejected"), 1L);
+    execute(db, "DROP SUBSCRIPTION %1$s; DROP TABLE %1$s".formatted(name));
+    subscribe(db, name, "start_offset 1, consumers 1");
+  }
+
+  private static void retry(Connection db, String name) throws Exception {
+    execute(db, "ALTER SUBSCRIPTION " + name + " SET (unknown_fields skip)");
+    execute(db, "ALTER SUBSCRIPTION " + name + " RETRY REJECTED");
+    await(() -> number(db, "SELECT count(*) FROM sys.subscriptions WHERE retrying_rejected"), 0L);
   }
 
   private static void subscribe(Connection db, String name, String options) throws SQLException {
