@@ -1,9 +1,8 @@
 package winnow.door.kafka;
 
-import com.google.common.base.Joiner;
-import winnow.door.message.MessageFields;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Joiner;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -26,6 +25,7 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.door.copy.OpenRows;
 import winnow.door.copy.Target;
+import winnow.door.message.MessageFields;
 import winnow.door.session.Argument;
 import winnow.door.session.Portal;
 import winnow.door.session.Session;
@@ -85,7 +85,9 @@ final class RejectedRetry {
               waiting[0] =
                   reader.start(
                       new Statement.Query(waitingSql()),
-                      List.of(Argument.text(subscription.topic()), Argument.text(subscription.group()))));
+                      List.of(
+                          Argument.text(subscription.topic()),
+                          Argument.text(subscription.group()))));
       try (Portal portal = waiting[0]) {
         do {
           reader.run(() -> next[0] = portal.next());
