@@ -1,6 +1,7 @@
 package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -9,6 +10,7 @@ import static winnow.lab.sql.Refusal.refused;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -55,6 +58,7 @@ class FollowingJobsTest {
       strings = {
         COPY + SWAP,
         COPY + "COMMIT; " + SWAP,
+        COPY + "DROP TABLE t; COMMIT; ALTER TABLE next RENAME TO t",
         COPY + "ALTER TABLE t RENAME TO old; ALTER TABLE next RENAME TO t",
         "DROP TABLE t; COMMIT; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)"
       })
@@ -175,6 +179,58 @@ class FollowingJobsTest {
                 job,
                 "SELECT id FROM t WHERE arrival_time(_seq) BETWEEN '2000-01-01' AND 'infinity'"))
         .containsExactly("4");
+  }
+
+  @Test
+  void aFilterOnArrivalExcusesNoExpiredPosition() throws SQLException {
+    lastArrival();
+    execute(admin, "INSERT INTO t VALUES (3)");
+    String sought = lastArrival();
+    execute(admin, "INSERT INTO t VALUES (4)");
+    String query =
+        "SELECT id FROM t WHERE _seq >= %d AND abs(extract(epoch FROM arrival_time(_seq) - %s)) < 0.1"
+            .formatted(position, sought);
+    assertThat(rows(job, query)).containsExactly("3");
+
+    execute(admin, "ALTER TABLE t EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+
+    refused("72000", job, query);
+  }
+
+  @Test
+  void aJobThatGoesByArrivalSeesNoRowAgainAfterASwap() throws SQLException {
+    String query = "SELECT id FROM t WHERE arrival_time(_seq) > " + lastArrival();
+    assertThat(rows(job, query)).isEmpty();
+    execute(admin, COPY + SWAP);
+
+    KnownBug.shows("Expecting empty", () -> assertThat(rows(job, query)).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT max(pos) FROM marks)",
+        "(SELECT pos FROM marks WHERE job = 'a')",
+        "coalesce((SELECT max(pos) FROM marks), 0)"
+      })
+  void aPositionThatOnlyTheViewMayReadIsCheckedButNotShown(String sought) throws SQLException {
+    execute(admin, COPY + SWAP + "; CREATE TABLE marks (job text PRIMARY KEY, pos bigint)");
+    execute(admin, "INSERT INTO marks SELECT 'a', watermark()");
+    execute(admin, "CREATE TABLE stale (PRIMARY KEY (job)) AS SELECT 'a' AS job, 1 AS pos");
+    execute(admin, "INSERT INTO t VALUES (3)");
+    String query = " AS SELECT id FROM t WHERE _seq >= " + sought;
+    execute(
+        admin, "CREATE VIEW v" + query + "; CREATE VIEW behind" + query.replace("marks", "stale"));
+    execute(admin, "CREATE ROLE member; GRANT SELECT ON v, behind TO member");
+
+    try (Connection member =
+        DriverManager.getConnection(job.getMetaData().getURL(), "member", "")) {
+      execute(member, "SET winnow.fresh = on");
+      assertThat(rows(member, "TABLE v")).containsExactly("3");
+      assertThatThrownBy(() -> rows(member, "TABLE behind"))
+          .hasFieldOrPropertyWithValue("SQLState", "22023")
+          .hasMessageNotContaining("1");
+    }
   }
 
   /** Later rows get a later time. */

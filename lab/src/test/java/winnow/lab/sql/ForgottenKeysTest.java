@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -72,6 +73,20 @@ class ForgottenKeysTest {
 
     assertThat(number(past, "SELECT count(*) FROM keys.t WHERE day >= 2")).isEqualTo(113);
     assertThat(number(past, "SELECT count(*) FROM keys.t WHERE _seq >= 300")).isEqualTo(3);
+  }
+
+  @Test
+  void thePresentWatermarkCanBeChosenOnAnIdleCluster() throws SQLException {
+    execute(db, "CREATE TABLE idle (day int PRIMARY KEY); INSERT INTO idle VALUES (1)");
+    execute(db, "ALTER TABLE idle EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    execute(db, "ALTER TABLE idle CLOSE day BEFORE 2");
+    await("SELECT forgotten_rows > 0 FROM sys.tables WHERE name = 'idle'");
+    try (Connection export = node.connect(0)) {
+      execute(export, "SET winnow.as_of = " + number(db, "SELECT watermark()"));
+
+      KnownBug.shows(
+          "forgotten since", () -> assertThat(rows(export, "TABLE keys.idle")).isEmpty());
+    }
   }
 
   /** The watermark stays the same throughout. */

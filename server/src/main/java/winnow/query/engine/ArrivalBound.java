@@ -23,7 +23,10 @@ record ArrivalBound(BinaryOperator<Expr> passes, boolean readsArrival) {
         readsArrival || Plans.calls(value, Set.of("arrival_time")));
   }
 
-  /** 0 if it lets the first row of all pass, or else below the floor if the last expired one. */
+  /**
+   * Below the floor if it lets the last expired row pass, but not the first row of all. Otherwise
+   * 0: rows between those two may pass, so it excuses no other bound.
+   */
   Expr start(Expr position, long floor) {
     Expr first = Expr.Literal.of(0, Type.INT8);
     Expr lastExpired = Expr.Literal.of(floor - 1, Type.INT8);
@@ -32,8 +35,8 @@ record ArrivalBound(BinaryOperator<Expr> passes, boolean readsArrival) {
     Expr missesRows =
         call("coalesce", passes.apply(lastExpired, position), passes.apply(firstKept, position));
     return new Expr.Case(
-        List.of(passes.apply(first, position), missesRows, call("not", missesRows)),
-        List.of(first, lastExpired, firstKept),
+        List.of(passes.apply(first, position), missesRows),
+        List.of(first, lastExpired),
         first,
         Type.INT8);
   }

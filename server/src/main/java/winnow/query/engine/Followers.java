@@ -192,7 +192,9 @@ final class Followers {
   private long firstSeq(Start start, Plan.Scan scan) {
     return switch (start) {
       case Bound bound ->
-          isColumn(bound.value(), scan, Plan.Scan.SEQ) ? positions.firstSeq(bound, scan) : 0;
+          isColumn(bound.value(), scan, Plan.Scan.SEQ)
+              ? positions.firstSeq(bound, voidPositions.apply(scan))
+              : 0;
       case Deferred _ -> 0;
       case All all -> all.terms().stream().mapToLong(term -> firstSeq(term, scan)).max().orElse(0);
       case Least least ->

@@ -29,7 +29,7 @@ record StartPositions(Query query) {
   private static final String DATA_EXCEPTION = "22";
 
   /** The least start above 0 that a bound's positions give. */
-  long firstSeq(Bound bound, Plan.Scan followed) {
+  long firstSeq(Bound bound, VoidPositions voided) {
     Plan source = bound.source();
     // Comparing the numbers of many rows in pairs asks which came first, and follows nothing.
     boolean isPosition =
@@ -41,7 +41,7 @@ record StartPositions(Query query) {
       return 0;
     }
     ArrivalBound test = bound.byArrival();
-    long floor = VoidPositions.floor(query, followed);
+    long floor = VoidPositions.floor(query, voided.scan());
     if (!bound.counts() || (test != null && floor == 0)) {
       return 0;
     }
@@ -57,11 +57,31 @@ record StartPositions(Query query) {
         new Plan.Filter(new Plan.Project(source, List.of(first)), call(">", seq, number(0)));
     Plan least =
         new Plan.Limit(new Plan.Sort(starts, List.of(SortKey.ascending(seq))), number(1), null);
+    if (floor == 0 && !mayRead(source)) {
+      if (!isOneTotal(source)
+          || !isUnaltered(bound.position())
+          || voided.refusal(numberIn(run(least))) != null) {
+        throw VoidPositions.refusalOfHidden();
+      }
+      return 0;
+    }
     long found = firstNumber(least);
     if (found == 0) {
       Plans.scans(source).forEach(scan -> requirePositionKept(least, scan));
     }
     return found;
+  }
+
+  /** Whether it is a subquery's value, with no constant by which a reader could probe that. */
+  private static boolean isUnaltered(Expr position) {
+    return switch (LowerBounds.uncast(position)) {
+      case Expr.Ref _ -> true;
+      case Expr.Literal(Datum value, _) -> value.equals(new Datum.Word(0));
+      case Expr.Call call ->
+          List.of("single_row", "coalesce").contains(call.function())
+              && call.arguments().stream().allMatch(StartPositions::isUnaltered);
+      default -> false;
+    };
   }
 
   /** For a position that reads both sides. Null unless the other is a subquery's one row. */
@@ -145,7 +165,10 @@ record StartPositions(Query query) {
 
   /** 0 if there is none. */
   private long firstNumber(Plan plan) {
-    Batch row = firstRow(plan);
+    return numberIn(firstRow(plan));
+  }
+
+  private static long numberIn(@Nullable Batch row) {
     return row == null ? 0 : ((LongColumn) row.column(0)).values()[0];
   }
 
@@ -157,9 +180,17 @@ record StartPositions(Query query) {
 
   /** A part of a view may have rows that the view leaves out, and no refusal may tell of those. */
   private @Nullable Batch firstRow(Plan plan) {
-    if (!Plans.tables(plan).stream().allMatch(query.context().mayRead()::test)) {
+    if (!mayRead(plan)) {
       throw ExpiredRows.positionIsHidden();
     }
+    return run(plan);
+  }
+
+  private boolean mayRead(Plan plan) {
+    return Plans.tables(plan).stream().allMatch(query.context().mayRead()::test);
+  }
+
+  private @Nullable Batch run(Plan plan) {
     try (Batches rows = query.run(new PlanSplitter(query, true).split(query.bound(plan)))) {
       return rows.next();
     } catch (WinnowException failure) {

@@ -70,6 +70,15 @@ record VoidPositions(Query query, Plan.Scan scan, Set<String> views, boolean ofT
             .formatted(remedy, QueryEngine.CHECK_POSITIONS));
   }
 
+  /** It does not give the position. */
+  static WinnowException refusalOfHidden() {
+    return new WinnowException(
+        SqlState.INVALID_PARAMETER,
+        "this read takes its start from rows that a view hides, and that may be from before a restore or a replacement of the table",
+        "Give the position as a number or as one subquery's value. A reader that follows nothing can SET %s = off."
+            .formatted(QueryEngine.CHECK_POSITIONS));
+  }
+
   /** When the table, or a view on the way to it, took its name or got its query. */
   private long replacedAt() {
     long replacedAt = ofTable ? replacedAt(scan.table().id(), scan.table().name()) : 0;

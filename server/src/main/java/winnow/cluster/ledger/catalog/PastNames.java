@@ -66,9 +66,12 @@ public record PastNames(Catalog catalog, PastNames.Moment moment) {
   public static long replacedAt(Catalog catalog, long id, String name) {
     CatalogPast past = catalog.objects().past();
     List<Meaning> others = new ArrayList<>(past.names().from(name, 0));
+    long madeAt = past.of(id).firstWatermark();
+    boolean isFirstName =
+        others.stream().anyMatch(one -> one.target() == id && one.from() == madeAt);
     others.removeIf(meaning -> meaning.isOpen() || meaning.target() == id);
     // A table that was made with rows has a meaning before it that only keeps readers out.
-    if (!others.isEmpty() && others.getLast().until() == past.of(id).firstWatermark()) {
+    if (isFirstName && !others.isEmpty() && others.getLast().until() == madeAt) {
       others.removeLast();
     }
     return others.isEmpty() ? 0 : others.getLast().until();
