@@ -24,6 +24,11 @@ import winnow.door.session.socket.Pipe;
 
 /** The opening of a connection: TLS, the client's name and settings, and its password. */
 final class Startup {
+  /**
+   * As PostgreSQL's. libpq may leave the end of a longer one in OpenSSL, and wait for the socket.
+   */
+  private static final int TLS_RECORD_BYTES = 8192;
+
   private static final int PROTOCOL_3 = 3;
   private static final int CANCEL_REQUEST = 80877102;
   private static final int TLS_REQUEST = 80877103;
@@ -87,6 +92,7 @@ final class Startup {
       return;
     }
     SslHandler handler = granted.newHandler(channel.alloc());
+    handler.setWrapDataSize(TLS_RECORD_BYTES);
     encryption = handler;
     // One task, so that no byte arrives between the check and the start of TLS.
     boolean started =

@@ -8,13 +8,24 @@ import static winnow.door.session.Jdbc.refused;
 import static winnow.door.session.Jdbc.refusedAndEnded;
 import static winnow.door.session.Jdbc.run;
 
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +72,49 @@ class SecurityTest {
     refused("28P01", () -> node.connect("password=open-sesame"));
     node.connect("password=changed&channelBinding=disable").close();
     assertThat(node.state().catalog().toString()).doesNotContain("changed");
+  }
+
+  @Test
+  void noTlsRecordIsLongerThanThoseOfPostgres() throws Exception {
+    int port = URI.create(admin.getMetaData().getURL().substring("jdbc:".length())).getPort();
+    AtomicInteger longest = new AtomicInteger();
+    try (ExecutorService relays = Executors.newVirtualThreadPerTaskExecutor();
+        ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      var _ =
+          relays.submit(
+              () -> {
+                try (Socket client = proxy.accept()) {
+                  var _ =
+                      relays.submit(
+                          () -> client.getInputStream().transferTo(server.getOutputStream()));
+                  relayRecords(server, client, longest);
+                  return longest;
+                }
+              });
+      String url =
+          "jdbc:postgresql://127.0.0.1:"
+              + proxy.getLocalPort()
+              + "/winnow?sslmode=require&preferQueryMode=simple";
+      try (Connection relayed = DriverManager.getConnection(url, "winnow", "open-sesame")) {
+        run(relayed, "SHOW timezone;".repeat(5000));
+      }
+    }
+    int mostOverhead = 64;
+    assertThat(longest).hasValueBetween(4096, 8192 + mostOverhead);
+  }
+
+  private static void relayRecords(Socket from, Socket to, AtomicInteger longest)
+      throws IOException {
+    DataInputStream in = new DataInputStream(from.getInputStream());
+    int consentToTls = in.read();
+    to.getOutputStream().write(consentToTls);
+    for (byte[] header; (header = in.readNBytes(5)).length == 5; ) {
+      int length = ByteBuffer.wrap(header).getChar(3);
+      longest.accumulateAndGet(length, Math::max);
+      to.getOutputStream().write(header);
+      to.getOutputStream().write(in.readNBytes(length));
+    }
   }
 
   @Test
