@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.Sql;
@@ -30,6 +31,29 @@ class JoinedNullsTest {
                   SELECT sum(n) FILTER (WHERE c.ticket IS NULL), sum(num_nonnulls(c.ticket))
                   FROM sent s LEFT JOIN confirmed c ON c.ticket = s.ticket"""))
           .containsExactly("3|7");
+    }
+  }
+
+  @Test
+  void aTextKeyBesideAlternativesLosesNoMatch() throws Exception {
+    try (EmbeddedNode node = EmbeddedNode.start(dir);
+        Connection sql = node.connect(0)) {
+      Sql.execute(sql, "CREATE TABLE t (ref int PRIMARY KEY, uti int, venue text, book uuid)");
+      Sql.execute(
+          sql,
+          "INSERT INTO t SELECT n, -n, 'X' || n % 3, md5((n % 3)::text)::uuid FROM generate_series(1, 300) n");
+
+      for (String key :
+          List.of("a.venue = b.venue", "lower(a.venue) = lower(b.venue)", "a.book = b.book")) {
+        assertThat(
+                Sql.rows(
+                    sql,
+                    "SELECT count(*) FROM t a JOIN t b ON "
+                        + key
+                        + " AND (a.ref = b.ref OR a.uti = b.uti)"))
+            .as(key)
+            .containsExactly("300");
+      }
     }
   }
 

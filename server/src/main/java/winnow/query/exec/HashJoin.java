@@ -83,6 +83,11 @@ final class HashJoin {
   private UnaryOperator<Batch> withBlanks(UnaryOperator<Batch> keyed) {
     int shift = plan.left().types().size() - plan.keys().size();
     BitSet tested = plan.residual().columns();
+    // The index of an OR computes its keys again, from the table's rows.
+    EitherIndex.arms(plan).stream()
+        .flatMap(List::stream)
+        .flatMapToInt(key -> key.right().columns().stream())
+        .forEach(column -> tested.set(plan.left().types().size() + column));
     int[] unvalued =
         IntStream.range(plan.keys().size(), rightColumns.size())
             .filter(
