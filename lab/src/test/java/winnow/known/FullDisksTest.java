@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Sql;
 import winnow.node.EmbeddedNode;
 
@@ -23,13 +23,32 @@ class FullDisksTest {
         Connection db = node.connect(0)) {
       Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
       Sql.execute(db, "INSERT INTO t VALUES (1)");
-      while (Sql.number(db, "SELECT watermark()") == 0) {
-        Thread.sleep(20);
-      }
+      await(db, "SELECT count(*) FROM t", 1);
       fill(db);
 
-      KnownBug.shows(
-          "too few nodes can store them", () -> Sql.execute(db, "ALTER TABLE t EXPIRE BEFORE 1"));
+      Sql.execute(db, "ALTER TABLE t EXPIRE BEFORE 1");
+
+      await(db, "SELECT count(*) FROM t", 0);
+
+      Sql.execute(db, "DROP TABLE t");
+    }
+  }
+
+  @Test
+  void expiredRowsOfALogLeaveAFullDisk() throws Exception {
+    try (EmbeddedNode node = start();
+        Connection db = node.connect(0)) {
+      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
+      Sql.execute(db, "INSERT INTO t VALUES (1)");
+      await(db, "SELECT count(*) FROM t", 1);
+      fill(db);
+      // Still far below the reserve, but enough for the ledger and a segment.
+      freeBytes = 100 << 20;
+
+      Sql.execute(db, "ALTER TABLE t EXPIRE BEFORE 1");
+
+      String frozen = "SELECT count(*) FROM sys.extents WHERE state = 'frozen'";
+      await(db, frozen, 1);
     }
   }
 
@@ -40,18 +59,26 @@ class FullDisksTest {
       fill(db);
       long alarmed = Sql.number(db, "SELECT count(*) FROM sys.coverage WHERE alarms <> ''");
 
-      String bug = "an alarm for full disks";
-      KnownBug.shows(bug, () -> assertThat(alarmed).as(bug).isOne());
+      assertThat(alarmed).as("an alarm for full disks").isOne();
+
+      freeBytes = 1L << 40;
+      String calm = "SELECT count(*) FROM sys.coverage WHERE alarms = ''";
+      await(db, calm, 1);
     }
   }
 
   private EmbeddedNode start() throws Exception {
-    return EmbeddedNode.startWithFreeBytes(dir, () -> freeBytes);
+    return EmbeddedNode.startWithFreeBytes(
+        dir, () -> freeBytes, Map.of("expiry.graceMillis", "100"));
   }
 
   private void fill(Connection db) throws Exception {
     freeBytes = 1 << 20;
-    while (Sql.number(db, "SELECT count(*) FROM sys.nodes WHERE writable") > 0) {
+    await(db, "SELECT count(*) FROM sys.nodes WHERE writable", 0);
+  }
+
+  private static void await(Connection db, String query, long answer) throws Exception {
+    while (Sql.number(db, query) != answer) {
       Thread.sleep(50);
     }
   }

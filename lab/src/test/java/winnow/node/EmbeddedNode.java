@@ -86,10 +86,11 @@ public final class EmbeddedNode implements AutoCloseable {
   }
 
   /** One whose disk says that this much is free. */
-  public static EmbeddedNode startWithFreeBytes(Path dir, LongSupplier free) throws IOException {
+  public static EmbeddedNode startWithFreeBytes(
+      Path dir, LongSupplier free, Map<String, String> settings) throws IOException {
     return new EmbeddedNode(
         dir.resolve("node-0"),
-        new Settings(Map.of()),
+        new Settings(settings),
         real -> {
           Disk disk = answering(Disk.class, real.disk(), "freeBytes", free::getAsLong);
           return answering(Host.class, real, "disk", () -> disk);

@@ -1,22 +1,27 @@
 package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.HolderSet;
+import winnow.cluster.ledger.Member.Lack;
+import winnow.cluster.ledger.MemberCommand;
 
 /** The ledger needs what is left on a disk that takes no more rows. */
 class DiskReserveTest {
   private static final int KEYS = 100_000;
   private static final long FREE_BYTES = 128 << 10;
+  private static final long AMPLE_BYTES = 1L << 40;
   private static final Map<String, String> SETTINGS =
       Map.of("store.reserveBytes", Long.toString(FREE_BYTES / 2));
 
@@ -35,8 +40,17 @@ class DiskReserveTest {
     t.world.runFor(60_000);
 
     long added = indexBytes(low) - before;
-    String bug = "the keys added to a disk that had no room for them";
-    KnownBug.shows(bug, () -> assertThat(added).as(bug).isLessThan(FREE_BYTES));
+    assertThat(added)
+        .as("the keys added to a disk that had no room for them")
+        .isLessThan(FREE_BYTES);
+
+    low.disk().setFreeBytes(AMPLE_BYTES);
+    t.world.runFor(120_000);
+    assertThat(indexBytes(low) - before)
+        .as("the keys that it caught up with")
+        .isGreaterThan(FREE_BYTES);
+    t.write(KEYS, 2 * KEYS, 2);
+    assertThat(t.winners()).hasSize(2 * KEYS).doesNotContainValue(2L);
   }
 
   @Test
@@ -52,8 +66,13 @@ class DiskReserveTest {
     t.world.runFor(180_000);
 
     long added = others.stream().mapToLong(DiskReserveTest::indexBytes).sum() - before;
-    String bug = "the keys that repair added to disks without room for them";
-    KnownBug.shows(bug, () -> assertThat(added).as(bug).isLessThan(others.size() * FREE_BYTES));
+    assertThat(added)
+        .as("the keys that repair added to disks without room for them")
+        .isLessThan(others.size() * FREE_BYTES);
+    assertThat(others).allMatch(node -> t.state().cluster().member(node.id()).writable());
+
+    others.forEach(node -> node.disk().setFreeBytes(AMPLE_BYTES));
+    t.world.runUntil(() -> !judges(t, lost.id()), 60_000);
   }
 
   @Test
@@ -76,8 +95,66 @@ class DiskReserveTest {
     t.world.runFor(60_000);
 
     long copied = indexBytes(t.node(0), old);
-    String bug = "the copy of a shard on a disk without room for it";
-    KnownBug.shows(bug, () -> assertThat(copied).as(bug).isLessThan(FREE_BYTES));
+    assertThat(copied)
+        .as("the copy of a shard on a disk without room for it")
+        .isLessThan(FREE_BYTES);
+
+    t.node(0).disk().setFreeBytes(AMPLE_BYTES);
+    t.world.runFor(60_000);
+    assertThat(indexBytes(t.node(0), old)).isEqualTo(indexBytes(t.node(0)));
+  }
+
+  @Test
+  void repairGoesRoundANodeThatHasRoomOnlyForNewRows() {
+    KeyedTable t = withThreeCopiesOn(5);
+    List<Integer> holders = t.state().extents().holderSets().iterator().next().holders();
+    List<SimNode> rest =
+        t.world.nodes().stream().filter(node -> !holders.contains(node.id())).toList();
+    SimNode low = rest.getFirst();
+    low.disk().setFreeBytes(FREE_BYTES * 5 / 8);
+
+    t.world.member(holders.getLast()).kill();
+    t.world.runFor(180_000);
+
+    assertThat(t.state().cluster().member(low.id()).writable()).isTrue();
+    assertThat(t.state().extents().holderSets())
+        .flatMap(HolderSet::holders)
+        .contains(rest.getLast().id())
+        .doesNotContain(low.id(), holders.getLast());
+    assertThat(judges(t, holders.getLast())).isFalse();
+  }
+
+  @Test
+  void rowsAreRefusedUntilARangeOnFullDisksHasMoved() {
+    KeyedTable t = withThreeCopiesOn(6);
+    List<Integer> full = t.state().keyMap().ranges().getFirst().copies();
+    full.forEach(node -> t.world.member(node).disk().setFreeBytes(1));
+    t.world.runFor(3_000);
+    assertThat(full).allMatch(node -> t.state().cluster().member(node).lack() == Lack.KEYS);
+    assertThatThrownBy(() -> t.write(0, 2000, 2)).hasMessageContaining("too few nodes");
+
+    t.world.runUntil(() -> full.stream().noneMatch(node -> judges(t, node)), 120_000);
+
+    t.write(0, 2000, 3);
+    assertThat(t.winners()).hasSize(2000).containsEntry(999L, 1L).containsEntry(1000L, 3L);
+  }
+
+  private static KeyedTable withThreeCopiesOn(int nodes) {
+    KeyedTable t = new KeyedTable(1, nodes, SETTINGS);
+    t.world.consensus().commit(new MemberCommand.SetTolerance(1));
+    t.world.runFor(10_000);
+    t.write(0, 1000, 1);
+    t.state()
+        .extents()
+        .unfrozen()
+        .keySet()
+        .forEach(id -> t.world.consensus().commit(new ExtentCommand.Close(id)));
+    t.world.runFor(10_000);
+    return t;
+  }
+
+  private static boolean judges(KeyedTable t, int node) {
+    return t.state().keyMap().ranges().stream().anyMatch(range -> range.copies().contains(node));
   }
 
   private static void leaveLittleRoom(KeyedTable t) {

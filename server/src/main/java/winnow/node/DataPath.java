@@ -37,7 +37,7 @@ public record DataPath(
     StampKeeper stamps = StampKeeper.start(host, ledger);
     Reports reports = Sequencer.start(host, ledger);
     LocalStore store = LocalStore.start(host, ledger);
-    Judging judging = Judging.start(host, ledger, store, reports);
+    Judging judging = Judging.start(host, ledger, store, store.health().room(), reports);
     HolderLinks.start(host, ledger);
     Freezer.start(host, ledger, store);
     Repair repair = Repair.start(host, ledger, store);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
@@ -15,6 +16,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.overlay.ZoneRule;
 import winnow.door.session.definition.LifetimeRules;
@@ -188,6 +190,7 @@ final class Health {
         alarms.add("node %d lags its peers because of its %s".formatted(member.id(), cause.word()));
       }
     }
+    alarms.addAll(diskAlarms(state.cluster()));
     int lost = redundancy(state).lost();
     if (lost > 0) {
       alarms.add(lost + " extents have lost every holder");
@@ -199,6 +202,31 @@ final class Health {
       }
     }
     return alarms;
+  }
+
+  private static List<String> diskAlarms(Cluster cluster) {
+    List<String> alarms = new ArrayList<>();
+    for (Lack lack : Lack.values()) {
+      String nodes =
+          cluster.members().values().stream()
+              .filter(member -> member.lack() == lack && cluster.isUp(member.id()))
+              .map(member -> "node " + member.id())
+              .collect(Collectors.joining(", "));
+      if (!nodes.isEmpty()) {
+        alarms.addFirst("no disk space for %s on %s".formatted(describe(lack), nodes));
+      }
+    }
+    return alarms;
+  }
+
+  private static String describe(Lack lack) {
+    return switch (lack) {
+      case KEY_RANGES -> "a copy of a key range";
+      case COPIES -> "repairs";
+      case ROWS -> "new rows";
+      case KEYS -> "new rows or keys";
+      case ANYTHING -> "anything";
+    };
   }
 
   static List<String> zoneAlarms(LedgerState state, Redundancy redundancy) {

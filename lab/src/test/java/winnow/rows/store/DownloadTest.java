@@ -44,7 +44,7 @@ class DownloadTest {
     nodes.getFirst().pause(6_000);
 
     assertFails(
-        stores.getLast().transfers().fetch(FileId.log(1, 7), 6, SOURCES, RATE),
+        stores.getLast().transfers().fetch(FileId.log(1, 7), 6, SOURCES, new Throttle(RATE)),
         SqlState.DATA_CORRUPTED);
   }
 

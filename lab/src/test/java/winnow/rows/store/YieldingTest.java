@@ -44,7 +44,8 @@ class YieldingTest {
       stores.get(end).health().appended(nodes.get(end).host().nowMillis() - appendMillis);
     }
     long began = world.nowMillis();
-    world.await(stores.getLast().transfers().fetch(FileId.log(1, 7), 500, List.of(1), RATE));
+    world.await(
+        stores.getLast().transfers().fetch(FileId.log(1, 7), 500, List.of(1), new Throttle(RATE)));
 
     long due = 1000L * block.length * slowing / RATE;
     assertThat(world.nowMillis() - began).isBetween(due * 9 / 10, due * 11 / 10);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.Settings;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Field;
@@ -88,7 +89,10 @@ final class Court {
                         check((Report.Verdict) report);
                         courier.accept(reports, (Report.Verdict) report);
                       });
-              lookups.put(host.id(), Judging.start(host, ledger, raw.storeOf(host.id()), checked));
+              lookups.put(
+                  host.id(),
+                  Judging.start(
+                      host, ledger, raw.storeOf(host.id()), DiskRoom.unlimited(), checked));
             });
     world.consensus().observe((_, state) -> observe(state));
     world.addNodes(nodes);

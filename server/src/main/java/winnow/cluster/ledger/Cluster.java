@@ -134,4 +134,9 @@ public record Cluster(
   public Cluster with(Seats changed) {
     return new Cluster(id, hashSeed, chosenTolerance, members, changed);
   }
+
+  public boolean hasRoomFor(int id, Member.Lack wanted) {
+    Member member = member(id);
+    return member != null && member.hasRoomFor(wanted);
+  }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     go round it as if it lagged.
  * @param diskBroken whether its disk has long failed every write, and not for lack of space. Its
  *     copies are then made anew elsewhere.
+ * @param lack what its disk has no room for, or null
  */
 public record Member(
     int id,
@@ -28,7 +29,8 @@ public record Member(
     boolean voter,
     @Nullable LagCause lagging,
     boolean restarting,
-    boolean diskBroken) {
+    boolean diskBroken,
+    @Nullable Lack lack) {
   /** One that does not lag. */
   public Member(
       int id,
@@ -38,7 +40,7 @@ public record Member(
       boolean up,
       boolean writable,
       boolean voter) {
-    this(id, identity, place, phase, up, writable, voter, null, false, false);
+    this(id, identity, place, phase, up, writable, voter, null, false, false, null);
   }
 
   /** Where a node is. Addresses are HOST:PORT, and the zone is empty if none was named. */
@@ -69,47 +71,81 @@ public record Member(
     }
   }
 
+  /** What a disk has no room for. Each includes those before it. */
+  public enum Lack {
+    KEY_RANGES,
+    COPIES,
+    ROWS,
+    KEYS,
+    ANYTHING
+  }
+
   Member at(Place changed) {
     return new Member(
-        id, identity, changed, phase, up, writable, voter, lagging, restarting, diskBroken);
+        id, identity, changed, phase, up, writable, voter, lagging, restarting, diskBroken, lack);
   }
 
   Member in(Phase changed) {
     return new Member(
-        id, identity, place, changed, up, writable, voter, lagging, restarting, diskBroken);
+        id, identity, place, changed, up, writable, voter, lagging, restarting, diskBroken, lack);
   }
 
   Member withUp(boolean changed) {
     return new Member(
-        id, identity, place, phase, changed, writable, voter, lagging, restarting, diskBroken);
+        id,
+        identity,
+        place,
+        phase,
+        changed,
+        writable,
+        voter,
+        lagging,
+        restarting,
+        diskBroken,
+        lack);
   }
 
   Member withWritable(boolean changed) {
     return new Member(
-        id, identity, place, phase, up, changed, voter, lagging, restarting, diskBroken);
+        id, identity, place, phase, up, changed, voter, lagging, restarting, diskBroken, lack);
   }
 
   Member withVote(boolean changed) {
     return new Member(
-        id, identity, place, phase, up, writable, changed, lagging, restarting, diskBroken);
+        id, identity, place, phase, up, writable, changed, lagging, restarting, diskBroken, lack);
   }
 
   Member withLagging(@Nullable LagCause changed) {
     return new Member(
-        id, identity, place, phase, up, writable, voter, changed, restarting, diskBroken);
+        id, identity, place, phase, up, writable, voter, changed, restarting, diskBroken, lack);
   }
 
   Member withRestarting(boolean changed) {
     return new Member(
-        id, identity, place, phase, up, writable, voter, lagging, changed, diskBroken);
+        id, identity, place, phase, up, writable, voter, lagging, changed, diskBroken, lack);
   }
 
   Member withDiskBroken(boolean changed) {
     return new Member(
-        id, identity, place, phase, up, writable, voter, lagging, restarting, changed);
+        id, identity, place, phase, up, writable, voter, lagging, restarting, changed, lack);
   }
 
-  /** Whether new copies of anything may be put here. */
+  Member withLack(@Nullable Lack changed) {
+    return new Member(
+        id, identity, place, phase, up, writable, voter, lagging, restarting, diskBroken, changed);
+  }
+
+  public boolean hasRoomFor(Lack wanted) {
+    return lack == null || lack.compareTo(wanted) < 0;
+  }
+
+  /** Whether what frees room may be put here, which a disk that is too full for rows allows. */
+  public boolean takesWhatFreesRoom() {
+    return takesCopies()
+        || (phase == Phase.ACTIVE && up && !hasRoomFor(Lack.ROWS) && hasRoomFor(Lack.ANYTHING));
+  }
+
+  /** Whether new rows may be put here, and other copies as far as it {@link #hasRoomFor} them. */
   public boolean takesCopies() {
     return phase == Phase.ACTIVE && up && writable;
   }

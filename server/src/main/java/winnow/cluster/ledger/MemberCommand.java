@@ -81,6 +81,13 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
+  record SetLack(int member, Member.@Nullable Lack lack) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return put(state, find(state, member).withLack(lack));
+    }
+  }
+
   /** Marks a member as lagging, or with no cause takes the mark away. */
   record SetLagging(int member, Member.@Nullable LagCause cause) implements MemberCommand {
     @Override

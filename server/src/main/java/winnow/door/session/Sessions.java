@@ -8,6 +8,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.DiskThreads;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
@@ -44,6 +45,7 @@ public final class Sessions {
   private final ClientMemory memory;
   private final Backends backends;
   private final DiskThreads spoolThreads;
+  private final long spoolKeepsFreeBytes;
   private final ScheduledThreadPoolExecutor timers;
   private final Counter statements;
   private final PastCatalogs pastCatalogs = new PastCatalogs();
@@ -65,6 +67,8 @@ public final class Sessions {
             HeapShare.STATEMENTS.of(host));
     backends = new Backends(host, ledger);
     spoolThreads = new DiskThreads(host.disk(), "spool");
+    this.spoolKeepsFreeBytes =
+        DiskRoom.of(host.disk(), host.settings()).keptBytes(DiskRoom.Use.COPY);
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
     timers.setRemoveOnCancelPolicy(true);
@@ -118,7 +122,7 @@ public final class Sessions {
   }
 
   public Spool newSpool() {
-    return new Spool(host.disk(), spoolThreads);
+    return new Spool(host.disk(), spoolThreads, spoolKeepsFreeBytes);
   }
 
   public Ledger ledger() {

@@ -26,12 +26,14 @@ public final class Spool implements AutoCloseable {
   private final Disk disk;
   private final DiskThreads threads;
   private final DiskFile file;
+  private final long keepFreeBytes;
   private long size;
   private long checkedUpTo = FREE_CHECK_BYTES;
 
   public record Piece(long position, int length, int checksum) {}
 
-  Spool(Disk disk, DiskThreads threads) {
+  Spool(Disk disk, DiskThreads threads, long keepFreeBytes) {
+    this.keepFreeBytes = Math.max(RESERVED_BYTES, keepFreeBytes);
     this.disk = disk;
     this.threads = threads;
     file = threads.call(Spool::isStopped, () -> create(disk), DiskFile::close);
@@ -59,7 +61,7 @@ public final class Spool implements AutoCloseable {
   public Piece write(byte[] bytes, int length) {
     if (size + length > checkedUpTo) {
       checkedUpTo = size + length + FREE_CHECK_BYTES;
-      if (threads.call(Spool::isStopped, disk::freeBytes, _ -> {}) < RESERVED_BYTES) {
+      if (threads.call(Spool::isStopped, disk::freeBytes, _ -> {}) < keepFreeBytes) {
         throw new WinnowException(
             SqlState.DISK_FULL,
             "this node's disk has no room to hold the statement's rows",

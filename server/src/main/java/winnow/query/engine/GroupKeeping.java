@@ -12,11 +12,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.MemoryPool;
-import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -69,7 +69,7 @@ final class GroupKeeping {
         new RunFolder(
             host.disk(),
             new MemoryPool(HeapShare.KEPT_GROUPS.of(host)),
-            host.settings().getLong(Setting.EXEC_KEEP_FREE_DISK_BYTES));
+            DiskRoom.keptFromQueries(host.disk(), host.settings()));
     found = folder.names();
     cached = new CachedGroups(host, ledger, work, folder);
   }

@@ -6,6 +6,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.MemoryPool;
@@ -65,7 +66,7 @@ public final class Workspace {
     MemoryPool pool =
         new MemoryPool(
             settings.getLong(Setting.EXEC_MEMORY_BYTES, Math.max(shareBytes, LARGEST_ROW_BYTES)));
-    SpillFolder folder = new SpillFolder(disk, settings.getLong(Setting.EXEC_KEEP_FREE_DISK_BYTES));
+    SpillFolder folder = new SpillFolder(disk, DiskRoom.keptFromQueries(disk, settings));
     long spillBytes = settings.getLong(Setting.EXEC_SPILL_BYTES, shareBytes * 3 / 4);
     this.resources =
         new QueryResources(pool, shareBytes, folder, spillBytes, cores, ownCores, clock);

@@ -1,9 +1,9 @@
 package winnow.rows.freeze;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Extent;
@@ -45,12 +45,11 @@ final class Adoptions {
 
   private CompletableFuture<Boolean> adopt(int builder, Adopt request) {
     FileId file = request.segment().file();
+    Use use = Freezer.useOf(ledger.state(), file.extent());
     CompletableFuture<Boolean> here =
         store.shelf().hasSound(file, 0) ? CompletableFuture.completedFuture(true) : build(request);
     CompletableFuture<Boolean> durable =
-        here.thenCompose(
-            done ->
-                done ? here : store.transfers().fetch(file, 0, List.of(builder), Long.MAX_VALUE));
+        here.thenCompose(done -> done ? here : store.transfers().adopt(file, builder, use));
     if (!request.check()) {
       return durable.thenApply(_ -> false);
     }

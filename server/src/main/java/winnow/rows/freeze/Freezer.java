@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
@@ -94,6 +95,17 @@ public final class Freezer {
     loop.every(LOOK_MILLIS, freezer::look);
   }
 
+  /** Expired rows go only once they are frozen, so full disks must not hold that up. */
+  static Use useOf(LedgerState state, long id) {
+    Extent extent = state.extents().unfrozen().get(id);
+    long floor = extent == null ? 0 : state.catalog().floorOf(extent.table()).seq();
+    return extent != null && extent.seqs().rowsBelow(floor) > 0 ? Use.EXPIRY : Use.ROWS;
+  }
+
+  private HolderPlacement placementOf(Extent extent) {
+    return useOf(ledger.state(), extent.id()) == Use.EXPIRY ? placement.withFullDisks() : placement;
+  }
+
   private boolean intends(long extent) {
     Job job = jobs.get(extent);
     return job != null && job.mine && job.failures < FAILURES_BEFORE_AVOIDING;
@@ -140,7 +152,7 @@ public final class Freezer {
     if (job.busy || host.nowMillis() < job.notBeforeMillis) {
       return;
     }
-    if (!isUsable(ledger.self())
+    if (!isUsable(extent, ledger.self())
         || !store.shelf().hasSound(FileId.log(extent.table(), extent.id()), extent.rows())) {
       job.mine = false;
       return;
@@ -171,7 +183,9 @@ public final class Freezer {
     line.sort(Comparator.comparing(ledger.state().cluster()::lags));
     long askMillis = host.patience().millis(ASK_MILLIS);
     List<Integer> ahead =
-        line.subList(0, line.indexOf(ledger.self())).stream().filter(this::isUsable).toList();
+        line.subList(0, line.indexOf(ledger.self())).stream()
+            .filter(id -> isUsable(extent, id))
+            .toList();
     if (ahead.isEmpty()) {
       job.mine = true;
     } else if (host.nowMillis() >= job.askedMillis + ahead.size() * askMillis) {
@@ -249,18 +263,20 @@ public final class Freezer {
   private List<Integer> chooseHolders(Extent extent, Job job) {
     IntPredicate able =
         id ->
-            isUsable(id)
+            isUsable(extent, id)
                 && (id == ledger.self()
                     || job.failuresByHolder.getOrDefault(id, 0) < FAILURES_BEFORE_AVOIDING);
     List<Integer> staying = extent.holders().stream().filter(able::test).toList();
     IntPredicate prompt = able.and(id -> !ledger.state().cluster().lags(id));
-    List<Integer> holders = placement.fill(staying, extent.writer(), placement.copies(), prompt);
-    holders = placement.fill(holders, extent.writer(), placement.leastCopies(), able);
-    return placement.withSecondZone(holders, ledger.self(), able);
+    HolderPlacement among = placementOf(extent);
+    List<Integer> holders = among.fill(staying, extent.writer(), placement.copies(), prompt);
+    holders = among.fill(holders, extent.writer(), placement.leastCopies(), able);
+    return among.withSecondZone(holders, ledger.self(), able);
   }
 
-  private boolean isUsable(int id) {
-    return placement.takesCopies(id) && (id == ledger.self() || !host.network().suspects(id));
+  private boolean isUsable(Extent extent, int id) {
+    return placementOf(extent).takesCopies(id)
+        && (id == ledger.self() || !host.network().suspects(id));
   }
 
   private void retryLater(Extent extent, Job job, WinnowException failure) {

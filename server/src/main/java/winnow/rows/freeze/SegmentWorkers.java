@@ -69,7 +69,7 @@ final class SegmentWorkers {
   }
 
   private FileId write(LedgerState state, Extent extent) {
-    store.health().reserve(0);
+    store.health().reserve(Freezer.useOf(state, extent.id()), 0);
     try (Copy log = store.open(state, extent.table(), extent.id());
         Draft draft = store.shelf().draft()) {
       Table table = state.catalog().table(extent.table());

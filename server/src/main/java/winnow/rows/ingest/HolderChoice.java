@@ -5,8 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.overlay.Routes;
 import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.Loads;
@@ -26,6 +31,8 @@ final class HolderChoice {
 
   private record Shunned(long untilMillis, long forMillis) {}
 
+  private record KeyRoom(Cluster cluster, KeyMap map, boolean enough) {}
+
   private final Host host;
   private final Ledger ledger;
 
@@ -35,6 +42,7 @@ final class HolderChoice {
   private final long slowMillis;
   private final RandomGenerator random;
   private HolderPlacement placement;
+  private @Nullable KeyRoom keyRoom;
   private double usualLagMillis;
 
   HolderChoice(Host host, Ledger ledger, long slowMillis) {
@@ -73,30 +81,62 @@ final class HolderChoice {
     return placement.isSafeOn(far) ? far : near;
   }
 
+  /** The same for a marker, which goes to full disks if it must, since it may free them. */
+  List<Integer> chooseForMarker(int extentRows) {
+    List<Integer> usual = choose(extentRows);
+    return usual.isEmpty() ? near(placement().withFullDisks()) : usual;
+  }
+
   private List<Integer> near() {
-    List<Integer> holders = placement().forWriter(ledger.self(), this::trusts);
+    HolderPlacement among = placement();
+    return keysHaveRoom() ? near(among) : List.of();
+  }
+
+  private List<Integer> near(HolderPlacement among) {
+    List<Integer> holders = among.forWriter(ledger.self(), this::trusts);
     // A node that lags is better than one that has failed.
-    holders = fallBack(holders, ledger.self(), id -> reaches(id) && !shuns(id));
+    holders = fallBack(among, holders, ledger.self(), id -> reaches(id) && !shuns(id));
     for (int holder : shunned.keySet()) {
-      holders = fallBack(holders, holder, id -> id == holder && reaches(id));
+      holders = fallBack(among, holders, holder, id -> id == holder && reaches(id));
     }
-    return placement.isSafeOn(holders) ? holders : List.of();
+    return among.isSafeOn(holders) ? holders : List.of();
   }
 
   /** Takes as few of the usable nodes as make the holders safe. */
-  private List<Integer> fallBack(List<Integer> holders, int anchor, IntPredicate usable) {
-    List<Integer> enough = placement.fill(holders, anchor, placement.leastCopies(), usable);
-    return placement.withSecondZone(enough, ledger.self(), usable);
+  private List<Integer> fallBack(
+      HolderPlacement among, List<Integer> holders, int anchor, IntPredicate usable) {
+    List<Integer> enough = among.fill(holders, anchor, among.leastCopies(), usable);
+    return among.withSecondZone(enough, ledger.self(), usable);
+  }
+
+  /** Whether every key range has a copy with room for more keys. */
+  @SuppressWarnings("ReferenceEquality") // The ledger never changes either in place.
+  private boolean keysHaveRoom() {
+    LedgerState state = ledger.state();
+    Cluster cluster = state.cluster();
+    if (keyRoom == null || keyRoom.cluster != cluster || keyRoom.map != state.keyMap()) {
+      boolean enough =
+          state.keyMap().ranges().stream()
+              .map(KeyMap.Range::copies)
+              .allMatch(nodes -> nodes.stream().anyMatch(id -> cluster.hasRoomFor(id, Lack.KEYS)));
+      keyRoom = new KeyRoom(cluster, state.keyMap(), enough);
+    }
+    return keyRoom.enough;
   }
 
   /** Whether these holders are enough, and include no lagging one that could be done without. */
-  boolean suffices(List<Integer> holders) {
-    return areEnough(holders) && !lagsNeedlessly(holders);
+  boolean suffices(List<Integer> holders, boolean marker) {
+    return (marker ? areEnough(placement().withFullDisks(), holders) : areEnough(holders))
+        && !lagsNeedlessly(holders);
   }
 
   /** Whether rows on these holders may be acknowledged. */
   boolean areEnough(List<Integer> holders) {
-    return placement().isSafeOn(holders) && holders.stream().allMatch(placement::takesCopies);
+    return areEnough(placement(), holders) && keysHaveRoom();
+  }
+
+  private static boolean areEnough(HolderPlacement among, List<Integer> holders) {
+    return among.isSafeOn(holders) && holders.stream().allMatch(among::takesCopies);
   }
 
   /** Whether a new extent would have fewer holders that lag. */
@@ -183,7 +223,7 @@ final class HolderChoice {
   private HolderPlacement placement() {
     placement = placement.of(ledger.state().cluster());
     // Shunning is for faults that the ledger misses. It says itself when the others are over.
-    shunned.keySet().removeIf(holder -> !placement.takesCopies(holder));
+    shunned.keySet().removeIf(holder -> !placement.withFullDisks().takesCopies(holder));
     return placement;
   }
 }

@@ -32,6 +32,7 @@ final class OpenExtent implements Replication.Listener {
   private final long id;
   private final List<Integer> holders;
   private final long doubts;
+  private final boolean marker;
   private final Runnable onChange;
   private final Replication replication;
   private final Deque<Placed> unnumbered = new ArrayDeque<>();
@@ -60,14 +61,16 @@ final class OpenExtent implements Replication.Listener {
       long id,
       List<Integer> holders,
       long doubts,
+      boolean marker,
       Runnable onChange) {
     this.context = context;
     this.table = table;
     this.id = id;
     this.holders = holders;
     this.doubts = doubts;
+    this.marker = marker;
     this.onChange = onChange;
-    this.replication = new Replication(context, table, id, holders, this);
+    this.replication = new Replication(context, table, id, holders, marker, this);
   }
 
   long id() {
@@ -80,7 +83,8 @@ final class OpenExtent implements Replication.Listener {
 
   /** Whether its holders are fit, and none has let the writer down since they were chosen. */
   boolean hasGoodHolders() {
-    return context.holders().suffices(holders) && context.holders().doubts(holders) <= doubts;
+    return context.holders().suffices(holders, marker)
+        && context.holders().doubts(holders) <= doubts;
   }
 
   /** How many rows are on all its holders. */
@@ -221,7 +225,7 @@ final class OpenExtent implements Replication.Listener {
   }
 
   void check() {
-    if (!isIdle() && !context.holders().suffices(holders)) {
+    if (!isIdle() && !context.holders().suffices(holders, marker)) {
       close();
     }
     replication.blameLaggards();

@@ -119,7 +119,7 @@ final class PrivateExtent implements Replication.Listener {
   private void opened(long index) {
     opening = false;
     id = index;
-    replication = new Replication(context, table().id(), id, holders, this);
+    replication = new Replication(context, table().id(), id, holders, false, this);
     owner.opened();
   }
 

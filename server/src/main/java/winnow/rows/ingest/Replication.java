@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Bookmark;
 import winnow.rows.store.Append;
 import winnow.rows.store.LogBlock;
@@ -79,6 +80,7 @@ final class Replication {
   private final List<Link> links = new ArrayList<>();
   private final Deque<Sent> pending = new ArrayDeque<>();
   private final long table;
+  private final boolean marker;
   private final Bookmark opening;
   private List<byte[]> unsent = new ArrayList<>();
   private long unsentBytes;
@@ -88,8 +90,14 @@ final class Replication {
   private boolean counted;
 
   Replication(
-      WriterContext context, long table, long extent, List<Integer> holders, Listener listener) {
+      WriterContext context,
+      long table,
+      long extent,
+      List<Integer> holders,
+      boolean marker,
+      Listener listener) {
     this.table = table;
+    this.marker = marker;
     this.opening = context.ledger().bookmark(extent);
     this.context = context;
     this.listener = listener;
@@ -120,7 +128,8 @@ final class Replication {
       return;
     }
     smallPending += small ? 1 : 0;
-    Sent sent = new Sent(new Append(table, opening, unsent), placedRows, now(), small);
+    boolean marked = marker && ClusterLevel.current() > ClusterLevel.FIRST;
+    Sent sent = new Sent(new Append(table, opening, unsent, marked), placedRows, now(), small);
     pending.add(sent);
     countSelf();
     var answers =

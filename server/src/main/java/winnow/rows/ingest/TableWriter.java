@@ -29,6 +29,7 @@ final class TableWriter {
 
   private final WriterContext context;
   private final long table;
+  private final boolean marker;
   private final IdleClosing idle;
   private final Deque<WritePart> gathered = new ArrayDeque<>();
   private final Deque<StatementPiece> unsent = new ArrayDeque<>();
@@ -53,9 +54,13 @@ final class TableWriter {
   private long openNotBeforeMillis;
   private String obstacle = "";
 
-  TableWriter(WriterContext context, long table) {
+  /**
+   * @param marker see {@link WritePart#isMarker}
+   */
+  TableWriter(WriterContext context, long table, boolean marker) {
     this.context = context;
     this.table = table;
+    this.marker = marker;
     this.idle = new IdleClosing(context.limits().idleMillis(), context.limits().ageMillis());
     this.openNotBeforeMillis = now();
   }
@@ -224,7 +229,7 @@ final class TableWriter {
     return extent.isClosing()
         || extent.fullness() >= 1
         || (!unsent.isEmpty() && !extent.takes(unsent.getFirst()))
-        || (isBusy() && !context.holders().suffices(extent.holders()));
+        || (isBusy() && !context.holders().suffices(extent.holders(), marker));
   }
 
   /** An extent that was opened ahead is checked only when its turn is near. */
@@ -272,7 +277,9 @@ final class TableWriter {
     if (opening || now() < openNotBeforeMillis) {
       return;
     }
-    List<Integer> holders = context.holders().choose(context.limits().rows());
+    int rows = context.limits().rows();
+    List<Integer> holders =
+        marker ? context.holders().chooseForMarker(rows) : context.holders().choose(rows);
     if (holders.isEmpty()) {
       obstacle = TOO_FEW;
       return;
@@ -287,7 +294,7 @@ final class TableWriter {
         id -> {
           opening = false;
           obstacle = "";
-          next = new OpenExtent(context, table, id, holders, doubts, this::pump);
+          next = new OpenExtent(context, table, id, holders, doubts, marker, this::pump);
           pump();
         },
         failure -> {

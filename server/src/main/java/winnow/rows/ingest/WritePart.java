@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.rows.store.LogBlock;
 
 /**
@@ -71,6 +73,15 @@ final class WritePart {
 
   long table() {
     return table;
+  }
+
+  /** Whether it only gives its write's changes a number: they end by dropping its table. */
+  boolean isMarker() {
+    CatalogCommit changes = write.changes();
+    return changes != null
+        && !changes.steps().isEmpty()
+        && changes.steps().getLast().command() instanceof CatalogCommand.DropTable drop
+        && drop.table() == table;
   }
 
   KeyMinima minima() {

@@ -257,7 +257,8 @@ public final class Writer implements Ingest {
     }
     context.admitted().add(write);
     for (WritePart part : write.parts()) {
-      TableWriter table = tables.computeIfAbsent(part.table(), id -> new TableWriter(context, id));
+      TableWriter table =
+          tables.computeIfAbsent(part.table(), id -> new TableWriter(context, id, part.isMarker()));
       table.add(part);
       busy.put(part.table(), table);
     }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Setting;
@@ -203,7 +204,10 @@ public final class Repair {
     queue.addAll(lacked);
     queue.addAll(moves);
     List<Holding> spare = queue.isEmpty() ? balance.wantedBy(ledger.self(), planner) : List.of();
-    wanted = spare.isEmpty() || !store.health().hasRoomToSpare() ? Set.of() : Set.copyOf(spare);
+    wanted =
+        spare.isEmpty() || !store.health().room().allows(Use.BALANCE)
+            ? Set.of()
+            : Set.copyOf(spare);
     spare.stream().filter(wanted::contains).forEach(queue::add);
     setbacks.values().removeIf(old -> old.untilMillis + MAX_RETRY_MILLIS < host.nowMillis());
     dispatch();

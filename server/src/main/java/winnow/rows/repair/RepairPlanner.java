@@ -13,6 +13,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.overlay.Seating;
 import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.store.HolderPlacement;
@@ -154,9 +155,7 @@ public final class RepairPlanner {
     List<Integer> staying = staying(holders);
     int home = balance.homeOf(holders, lane);
     Optional<Integer> absent =
-        groups.get(home).stream()
-            .filter(node -> !holders.contains(node) && placement.takesCopies(node))
-            .findFirst();
+        groups.get(home).stream().filter(node -> canJoin(node, holders)).findFirst();
     if (staying.size() < placement.copies()) {
       int helpers = Math.clamp(balance.mostHeld(holders) / ROWS_PER_HELPER, 1, LANES);
       int turn = lane % helpers;
@@ -172,9 +171,15 @@ public final class RepairPlanner {
   }
 
   private Optional<Integer> near(int anchor, List<Integer> holders, List<Integer> staying) {
-    return placement.fill(staying, anchor, staying.size() + 1, id -> !holders.contains(id)).stream()
+    return placement.fill(staying, anchor, staying.size() + 1, id -> canJoin(id, holders)).stream()
         .filter(node -> !staying.contains(node))
         .findFirst();
+  }
+
+  private boolean canJoin(int node, List<Integer> holders) {
+    return !holders.contains(node)
+        && placement.takesCopies(node)
+        && cluster.hasRoomFor(node, Lack.COPIES);
   }
 
   private Step add(List<Integer> holders, int newcomer, Kind kind) {

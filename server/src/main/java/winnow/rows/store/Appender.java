@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.WinnowException;
@@ -57,7 +58,9 @@ final class Appender {
   private void write(Append append, CompletableFuture<Append.Stored> answer) {
     FileId id = FileId.log(append.table(), append.extent());
     try {
-      health.reserve(append.blocks().stream().mapToLong(block -> block.length).sum());
+      health.reserve(
+          append.marker() ? Use.MARKER : Use.ROWS,
+          append.blocks().stream().mapToLong(block -> block.length).sum());
       boolean isNew = !shelf.has(id);
       if (isNew) {
         origins.note(append.opening());

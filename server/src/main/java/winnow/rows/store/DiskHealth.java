@@ -1,11 +1,13 @@
 package winnow.rows.store;
 
 import java.io.UncheckedIOException;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.DiskCalls;
+import winnow.base.host.DiskRoom;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Setting;
@@ -15,6 +17,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.ledger.MemberCommand;
 
 /**
@@ -25,9 +28,7 @@ public final class DiskHealth {
   private static final Logger LOG = LoggerFactory.getLogger(DiskHealth.class);
   private static final long CHECK_MILLIS = 1_000;
   private static final long PROBE_AFTER_MILLIS = 10_000;
-  private static final long LEAST_RESERVE = 16 << 20;
-  private static final long MOST_RESERVE = 1 << 30;
-  private static final int SPARE_RESERVES = 4;
+
   private static final int PROBE_BYTES = 4096;
   private static final long SLOW_APPEND_MILLIS = 100;
   private static final int APPENDS_REMEMBERED = 8;
@@ -35,8 +36,8 @@ public final class DiskHealth {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
-  private final long reserveBytes;
-  private final AtomicLong sinceMeasured = new AtomicLong();
+  private final DiskRoom room;
+  private final DiskRoom.Refusal refusedCopy;
   private volatile boolean full;
   private volatile boolean failing;
   private volatile boolean restoring;
@@ -53,8 +54,8 @@ public final class DiskHealth {
     this.host = host;
     this.ledger = ledger;
     this.loop = host.loop("disk-health");
-    long share = Math.clamp(host.disk().freeBytes() / 8, LEAST_RESERVE, MOST_RESERVE);
-    this.reserveBytes = host.settings().getLong(Setting.STORE_RESERVE_BYTES, share);
+    this.room = DiskRoom.of(host.disk(), host.settings());
+    this.refusedCopy = room.new Refusal();
   }
 
   static DiskHealth start(Host host, Ledger ledger) {
@@ -68,20 +69,22 @@ public final class DiskHealth {
   }
 
   /** Asks leave to write this much. */
-  public void reserve(long bytes) {
-    if (sinceMeasured.addAndGet(bytes) > reserveBytes / 8) {
-      measure();
+  public void reserve(Use use, long bytes) {
+    update(() -> room.noteWritten(bytes));
+    boolean allowed = room.allows(use);
+    if (!allowed && use == Use.COPY) {
+      // With a margin, or the drafts that are now given up would seem to make room.
+      refusedCopy.note(use, room.keptBytes(use) / 3, host.nowMillis());
     }
-    if (full || failing) {
+    if (!allowed || failing) {
       throw new WinnowException(
           SqlState.IO_ERROR,
-          "the disk of node " + ledger.self() + (full ? " is full" : " is failing"));
+          "the disk of node " + ledger.self() + (allowed ? " is failing" : " is full"));
     }
   }
 
-  /** Whether there is space for copies that could as well stay where they are. */
-  public boolean hasRoomToSpare() {
-    return host.disk().freeBytes() > SPARE_RESERVES * reserveBytes;
+  public DiskRoom room() {
+    return room;
   }
 
   /** Notes that an append which arrived then is now durable. A lost update does no harm. */
@@ -119,11 +122,16 @@ public final class DiskHealth {
   }
 
   private void measure() {
-    sinceMeasured.set(0);
+    update(room::measure);
+  }
+
+  private void update(Runnable measuring) {
     try {
-      boolean nowFull = host.disk().freeBytes() < (full ? reserveBytes * 3 / 2 : reserveBytes);
+      measuring.run();
+      boolean nowFull = !room.allows(Use.ROWS);
       if (nowFull && !full) {
-        LOG.error("Taking no rows: under {} MB of the disk are free", reserveBytes >> 20);
+        LOG.error(
+            "Taking no rows until {} MB of the disk are free", room.keptBytes(Use.ROWS) >> 20);
         loop.execute(this::check);
       }
       full = nowFull;
@@ -165,6 +173,7 @@ public final class DiskHealth {
   private void publish() {
     Member self = ledger.state().cluster().member(ledger.self());
     boolean writable = !full && !failing && !restoring;
+    Lack lack = lack();
     boolean broken =
         failedProbes * PROBE_AFTER_MILLIS > host.settings().getLong(Setting.REPAIR_DOWN_MILLIS);
     if (proposing || self == null || self.phase() == Member.Phase.RETIRED) {
@@ -172,13 +181,35 @@ public final class DiskHealth {
     }
     if (self.diskBroken() != broken && ClusterLevel.current() > ClusterLevel.FIRST) {
       propose(new MemberCommand.SetDiskBroken(self.id(), broken));
+    } else if (self.lack() != lack && ClusterLevel.current() > ClusterLevel.FIRST) {
+      propose(new MemberCommand.SetLack(self.id(), lack));
     } else if (self.writable() != writable) {
       propose(new MemberCommand.SetWritable(self.id(), writable));
     }
   }
 
+  private @Nullable Lack lack() {
+    if (full) {
+      if (failing || !room.allows(Use.MARKER)) {
+        return Lack.ANYTHING;
+      }
+      return room.allows(Use.KEYS) ? Lack.ROWS : Lack.KEYS;
+    }
+    if (!room.allows(Use.COPY) || refusedCopy.stands(host.nowMillis())) {
+      return Lack.COPIES;
+    }
+    return room.keyRangeRefusal().stands(host.nowMillis()) ? Lack.KEY_RANGES : null;
+  }
+
   private void propose(MemberCommand change) {
     proposing = true;
-    Callbacks.on(loop, ledger.propose(change), _ -> proposing = false, _ -> proposing = false);
+    Callbacks.on(
+        loop,
+        ledger.propose(change),
+        _ -> {
+          proposing = false;
+          publish();
+        },
+        _ -> proposing = false);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Callbacks;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
@@ -25,7 +26,8 @@ final class Download {
   /**
    * @param asItIs whether the best of all copies of a segment is kept, even if it is damaged
    */
-  record Order(FileId file, int rows, List<Integer> sources, Throttle throttle, boolean asItIs) {}
+  record Order(
+      FileId file, int rows, List<Integer> sources, Throttle throttle, Use use, boolean asItIs) {}
 
   /** A whole download of a damaged segment. */
   private record Remains(Draft draft, long values, long bytes) {
@@ -115,7 +117,7 @@ final class Download {
   }
 
   private Draft store(List<byte[]> parts, long length) {
-    health.reserve(length);
+    health.reserve(order.use, length);
     if (draft == null) {
       draft = shelf.draft();
       log = order.file.segment() ? null : ExtentLog.create(order.file.extent(), draft);

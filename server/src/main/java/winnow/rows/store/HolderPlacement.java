@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Seats;
@@ -32,8 +34,15 @@ public final class HolderPlacement {
   private final Map<Integer, Integer> groupStarts = new HashMap<>();
   private final Seats seats;
   private final Set<String> zones = new HashSet<>();
+  private final Predicate<Member> takes;
+  private @Nullable HolderPlacement withFullDisks;
 
   public HolderPlacement(Cluster cluster) {
+    this(cluster, Member::takesCopies);
+  }
+
+  private HolderPlacement(Cluster cluster, Predicate<Member> takes) {
+    this.takes = takes;
     this.cluster = cluster;
     this.zoneRule = ZoneRule.of(cluster);
     this.copies = cluster.copies();
@@ -66,7 +75,15 @@ public final class HolderPlacement {
             && current.seats().equals(seats)
             && current.chosenTolerance() == cluster.chosenTolerance()
         ? this
-        : new HolderPlacement(current);
+        : new HolderPlacement(current, takes);
+  }
+
+  /** The placement of what frees room. */
+  public HolderPlacement withFullDisks() {
+    if (withFullDisks == null) {
+      withFullDisks = new HolderPlacement(cluster, Member::takesWhatFreesRoom);
+    }
+    return withFullDisks;
   }
 
   public int copies() {
@@ -95,7 +112,7 @@ public final class HolderPlacement {
 
   public boolean takesCopies(int id) {
     Member member = cluster.member(id);
-    return member != null && member.takesCopies();
+    return member != null && takes.test(member);
   }
 
   /** Holders for a new extent: the writer if it can be one, and as many more as are usable. */
@@ -119,7 +136,7 @@ public final class HolderPlacement {
       int least = fewestInAZone(chosen);
       for (int step = 0; step < ring.size() && fewest > least; step++) {
         Member member = ring.get((start + step) % ring.size());
-        if (member.takesCopies() && !chosen.contains(member.id()) && usable.test(member.id())) {
+        if (takes.test(member) && !chosen.contains(member.id()) && usable.test(member.id())) {
           int neighbours = inZoneOf(member.id(), chosen);
           if (neighbours < fewest) {
             best = member;

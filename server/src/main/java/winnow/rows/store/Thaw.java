@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.row.Batch;
 import winnow.base.row.SeqMap;
 import winnow.rows.segment.Segment;
@@ -48,7 +49,7 @@ record Thaw(Shelf shelf, LogOrigins origins, DiskHealth health) {
       for (int step = 1; log.rows() < rows; ) {
         Batch batch = segment.read(columns, log.rows(), Math.min(rows, log.rows() + step));
         for (byte[] block : LogBlock.encode(batch)) {
-          health.reserve(block.length);
+          health.reserve(Use.ROWS, block.length);
           new LogBlock(block, 0).place(id.extent(), log.rows());
           log.append(List.of(block));
         }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import winnow.base.host.DiskFile;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message.Lane;
@@ -81,13 +82,13 @@ public final class Transfers {
    */
   public CompletableFuture<Boolean> fetch(
       FileId file, int rows, List<Integer> sources, Throttle throttle) {
-    return start(new Download.Order(file, rows, sources, throttle, false));
+    return start(new Download.Order(file, rows, sources, throttle, useOf(file), false));
   }
 
-  /** The same, at a rate that it shares with no other file. */
-  public CompletableFuture<Boolean> fetch(
-      FileId file, int rows, List<Integer> sources, long bytesPerSecond) {
-    return fetch(file, rows, sources, new Throttle(bytesPerSecond));
+  /** The same for a segment that has just been built, at full speed. */
+  public CompletableFuture<Boolean> adopt(FileId segment, int builder, Use use) {
+    return start(
+        new Download.Order(segment, 0, List.of(builder), new Throttle(Long.MAX_VALUE), use, false));
   }
 
   /**
@@ -95,7 +96,11 @@ public final class Transfers {
    * marked as damaged. It fails if a source cannot say what it has.
    */
   public CompletableFuture<Boolean> salvage(FileId segment, List<Integer> sources, Throttle rate) {
-    return start(new Download.Order(segment, 0, sources, rate, true));
+    return start(new Download.Order(segment, 0, sources, rate, useOf(segment), true));
+  }
+
+  private Use useOf(FileId file) {
+    return shelf.has(file) ? Use.REWRITE : Use.COPY;
   }
 
   private CompletableFuture<Boolean> start(Download.Order order) {

@@ -5,10 +5,16 @@ import java.util.List;
 import java.util.function.Predicate;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
+import winnow.base.host.DiskRoom;
 
 /** The files of one index, which all indexes of a node keep in one folder. */
-public record IndexFiles(Disk disk, String stem) {
+public record IndexFiles(Disk disk, DiskRoom room, String stem) {
   private static final String FOLDER = "keys";
+
+  /** For an index that is no part of a node. */
+  public IndexFiles(Disk disk, String stem) {
+    this(disk, DiskRoom.unlimited(), stem);
+  }
 
   /** The stems of all indexes that have any file on this disk. */
   public static List<String> stems(Disk disk) {

@@ -174,6 +174,11 @@ public final class KeyIndex implements AutoCloseable {
     return logBytes;
   }
 
+  /** About {@link #diskBytes}, without waiting for the lock or the disk. */
+  public long likelyDiskBytes() {
+    return logBytes + Runs.likelyBytes(keys());
+  }
+
   public long diskBytes() {
     return files.sizeBytes();
   }
@@ -449,6 +454,7 @@ public final class KeyIndex implements AutoCloseable {
     supersessions.recover(manifest.supersessionPages(), manifest.judged());
     judged = manifest.judged();
     checkpointed = manifest.judged();
+    logBytes = log.sizeBytes();
     keysByTable.putAll(manifest.keysByTable());
     rising.recover(manifest.rising(), keysByTable.keySet());
     KeyCursor at = new KeyCursor(log);

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import winnow.base.host.DiskRoom.Use;
 
 /**
  * Decides which runs to merge, and does it in steps. A merge that goes to the disk advances with
@@ -15,7 +16,8 @@ final class Merges implements AutoCloseable {
   /** Entries that a merge writes for each new key. It ends well before one of its size is due. */
   private static final int PACE = 3;
 
-  private record Merge(List<Run> inputs, RunDraft output, boolean young) {}
+  private record Merge(
+      int id, List<Run> inputs, RunDraft output, boolean young, long claimedBytes) {}
 
   private final Guard guard;
   private final Runs runs;
@@ -39,13 +41,19 @@ final class Merges implements AutoCloseable {
    * @param replaced takes the inputs of each merge that ends, which are no longer listed
    */
   void step(Budget budget, long keys, Consumer<List<Run>> replaced) {
+    if (!runs.room().allows(Use.REWRITE)) {
+      List<Merge> abandoned = List.copyOf(underWay);
+      close();
+      abandoned.forEach(merge -> runs.deleteDraft(merge.id));
+    }
     Runs.Ages ages = guard.get(runs::ages);
     for (List<Run> old : idleStretches(ages.old())) {
-      start(old, budget.firstToMerge(old, keys, false), false, budget);
+      startLargestThatFits(old, false, budget, keys);
     }
     for (List<Run> young : idleStretches(ages.young())) {
-      boolean grown = budget.isWorthWriting(young);
-      start(young, grown ? 0 : budget.firstToMerge(young, keys, true), !grown, budget);
+      if (!budget.isWorthWriting(young) || !start(young, false, budget)) {
+        startLargestThatFits(young, true, budget, keys);
+      }
     }
     long entries = Math.max(budget.leastMergeStep(), Math.max(0, keys - keysAtLastStep) * PACE);
     keysAtLastStep = keys;
@@ -53,7 +61,7 @@ final class Merges implements AutoCloseable {
       if (merge.output.advance(merge.young ? Long.MAX_VALUE : entries)) {
         Run merged = merge.output.finish();
         guard.always(() -> runs.replace(merge.inputs, merged, merge.young));
-        underWay.remove(merge);
+        end(merge);
         replaced.accept(merge.inputs);
       }
     }
@@ -61,7 +69,13 @@ final class Merges implements AutoCloseable {
 
   @Override
   public void close() {
-    underWay.forEach(merge -> merge.output.close());
+    List.copyOf(underWay).forEach(this::end);
+  }
+
+  private void end(Merge merge) {
+    underWay.remove(merge);
+    runs.room().release(merge.claimedBytes);
+    merge.output.close();
   }
 
   /** The stretches of neighbours among these runs that no merge is reading. */
@@ -80,11 +94,31 @@ final class Merges implements AutoCloseable {
     return stretches;
   }
 
-  private void start(List<Run> stretch, int first, boolean young, Budget budget) {
-    if (first >= 0) {
-      List<Run> inputs = List.copyOf(stretch.subList(first, stretch.size()));
-      RunDraft output = runs.merge(guard.get(runs::takeId), inputs, young, budget.mergeBlocks());
-      underWay.add(new Merge(inputs, output, young));
+  private void startLargestThatFits(List<Run> stretch, boolean young, Budget budget, long keys) {
+    List<Run> rest = stretch;
+    for (int first; (first = budget.firstToMerge(rest, keys, young)) >= 0; ) {
+      if (start(rest.subList(first, rest.size()), young, budget)) {
+        return;
+      }
+      rest = rest.subList(first + 1, rest.size());
+    }
+  }
+
+  /** False if the disk has no room. A young merge is small and ends at once, so it needs none. */
+  private boolean start(List<Run> stretch, boolean young, Budget budget) {
+    List<Run> inputs = List.copyOf(stretch);
+    long bytes = young ? 0 : Runs.likelyBytes(inputs.stream().mapToLong(Run::count).sum());
+    if (!young && !runs.room().tryClaim(bytes)) {
+      return false;
+    }
+    try {
+      int id = guard.get(runs::takeId);
+      RunDraft output = runs.merge(id, inputs, young, budget.mergeBlocks());
+      underWay.add(new Merge(id, inputs, output, young, bytes));
+      return true;
+    } catch (RuntimeException | InternalError failure) {
+      runs.room().release(bytes);
+      throw failure;
     }
   }
 }

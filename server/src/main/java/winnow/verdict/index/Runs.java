@@ -3,6 +3,7 @@ package winnow.verdict.index;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import winnow.base.host.DiskRoom;
 
 /**
  * Everything that leads from a fingerprint to blocks of the key log: the filter, the memtable and
@@ -120,6 +121,20 @@ final class Runs implements AutoCloseable {
   /** The memtable must be empty. It has this size until it is next renewed. */
   void enlargeMemtable(int bytes) {
     memtable = new Memtable(bytes);
+  }
+
+  /** About the most that a run with so many entries takes on disk. */
+  static long likelyBytes(long entries) {
+    return entries * Long.BYTES;
+  }
+
+  DiskRoom room() {
+    return files.room();
+  }
+
+  /** Deletes a run that was never finished. Needs no lock. */
+  void deleteDraft(int id) {
+    files.disk().delete(files.run(id));
   }
 
   int takeId() {

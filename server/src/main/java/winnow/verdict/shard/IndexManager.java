@@ -92,7 +92,11 @@ final class IndexManager {
     working = true;
     run(
         workers.judging,
-        () -> task.accept(open),
+        () -> {
+          long before = open.likelyDiskBytes();
+          task.accept(open);
+          context.room().noteWritten(open.likelyDiskBytes() - before);
+        },
         failure -> {
           working = false;
           if (failure != null && open == index) {

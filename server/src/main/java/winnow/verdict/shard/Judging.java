@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.BytesColumn;
@@ -30,10 +31,17 @@ public final class Judging implements KeyLookup {
   }
 
   /** Starts the shuffle, this node's key shards and, whenever it leads, their placement. */
-  public static Judging start(Host host, Ledger ledger, Store store, Reports reports) {
+  public static Judging start(
+      Host host, Ledger ledger, Store store, DiskRoom room, Reports reports) {
     ShardContext context =
         new ShardContext(
-            host, ledger, new Routes(host, ledger), reports, Tuning.of(host), host.loop("judge"));
+            host,
+            ledger,
+            new Routes(host, ledger),
+            reports,
+            Tuning.of(host),
+            room,
+            host.loop("judge"));
     KeyReader reader = new KeyReader(store);
     Loop sending = host.loop("judge-shuffle");
     Shards shards = new Shards(context);

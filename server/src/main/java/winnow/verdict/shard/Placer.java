@@ -13,6 +13,8 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.KeyMap.Learner;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.Seats;
@@ -100,6 +102,7 @@ final class Placer {
   private final Loop loop;
   private final Map<Learner, Long> readyUntilMillis = new HashMap<>();
   private final Map<HashRange, Long> largeUntilMillis = new HashMap<>();
+  private final Map<Integer, Long> fullSinceMillis = new HashMap<>();
   private final Stragglers stragglers;
   private final Absences absences = new Absences();
 
@@ -215,6 +218,13 @@ final class Placer {
     Set<Integer> overdue = absences.actuallyLongerThan(patienceMillis + RESTART_MILLIS);
     unfit.removeIf(node -> state.cluster().isRestarting(node) && !overdue.contains(node));
     unfit.addAll(stragglers.shunned(state.cluster(), now));
+    for (Member member : state.cluster().members().values()) {
+      if (member.hasRoomFor(Lack.KEYS)) {
+        fullSinceMillis.remove(member.id());
+      } else if (now - fullSinceMillis.computeIfAbsent(member.id(), _ -> now) > patienceMillis) {
+        unfit.add(member.id());
+      }
+    }
     return unfit;
   }
 }

@@ -23,6 +23,7 @@ import winnow.cluster.ledger.KeyMap.Learner;
 import winnow.cluster.ledger.KeyMap.Range;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.ShardCommand.Remap;
 import winnow.cluster.overlay.Seating;
@@ -173,7 +174,7 @@ public final class RangePlacement {
     }
     Map<Integer, List<Learner>> byRange = new HashMap<>();
     for (Learner learner : map.learners()) {
-      if (isFit(learner.node())) {
+      if (isFit(learner.node()) && (hasRoom(learner.node()) || ready.contains(learner))) {
         byRange.computeIfAbsent(map.indexAt(learner.from()), _ -> new ArrayList<>()).add(learner);
         addLoad(learner.node(), learner.to() - learner.from());
       }
@@ -250,7 +251,7 @@ public final class RangePlacement {
     kept.addAll(nodesOf(learners, range.from(), range.to()));
     // A member of the home group that is busy learning is worth waiting for.
     for (int node : home) {
-      if (!kept.contains(node) && isFit(node) && member(node).takesCopies()) {
+      if (!kept.contains(node) && isFit(node) && member(node).takesCopies() && hasRoom(node)) {
         kept.add(node);
       }
     }
@@ -298,7 +299,7 @@ public final class RangePlacement {
             && old.copies().stream().noneMatch(this::isFit)
             && nodesOf(learners, old.from(), old.to()).isEmpty()) {
           List<Integer> able = nodesOf(map.learners(), old.from(), old.to());
-          able.removeIf(node -> !isFit(node));
+          able.removeIf(node -> !isFit(node) || !hasRoom(node));
           Integer node = best(able.isEmpty() ? this::canLearn : able::contains, List.of());
           if (node != null) {
             enlist(node, old.from(), old.to());
@@ -424,7 +425,13 @@ public final class RangePlacement {
   }
 
   private boolean canLearn(int node) {
-    return member(node).takesCopies() && learning.getOrDefault(node, 0) < MAX_LEARNERS_PER_NODE;
+    return member(node).takesCopies()
+        && hasRoom(node)
+        && learning.getOrDefault(node, 0) < MAX_LEARNERS_PER_NODE;
+  }
+
+  private boolean hasRoom(int node) {
+    return member(node).hasRoomFor(Lack.KEY_RANGES);
   }
 
   private void enlist(int node, long from, long to) {

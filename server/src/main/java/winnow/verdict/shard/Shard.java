@@ -114,6 +114,7 @@ final class Shard {
 
   private boolean filled;
   private boolean fetching;
+  private boolean paused;
   private long fetchAfterMillis = Long.MIN_VALUE;
   private long caughtUpUntilMillis = Long.MIN_VALUE;
   private long learnedUntilMillis = Long.MIN_VALUE;
@@ -131,7 +132,7 @@ final class Shard {
     this.name = name;
     this.range = name.range;
     this.onChange = onChange;
-    IndexFiles files = new IndexFiles(context.host().disk(), name.stem());
+    IndexFiles files = new IndexFiles(context.host().disk(), context.room(), name.stem());
     this.indexManager = new IndexManager(context, files, hash, workers, onChange);
     this.spent = new SpentCount(context, workers.upkeep());
     this.chaser = new Chaser(context, inbox, range, onChange);
@@ -155,6 +156,20 @@ final class Shard {
         indexManager.discard();
       }
     }
+  }
+
+  /** A paused shard takes in no keys, but still answers from those that it has. */
+  void setPaused(boolean lacksRoom) {
+    paused = lacksRoom;
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  boolean isFarBehind(LedgerState state) {
+    KeyIndex index = indexManager.index();
+    return index != null && state.watermark() - index.judged() > AWAITED_ROWS;
   }
 
   long next() {
@@ -186,13 +201,11 @@ final class Shard {
    * worth any wait, since the faulty copy may be the first to be rebuilt.
    */
   boolean willAnswer(LedgerState state, long firstSeq) {
-    KeyIndex index = indexManager.index();
     Arrivals asked = inbox.at(firstSeq);
     return !indexManager.hasFailingDisk()
+        && !paused
         && (asked == null || judges(state, asked.round))
-        && (index == null
-            || catchUp.isInDispute(state)
-            || state.watermark() - index.judged() <= AWAITED_ROWS);
+        && (catchUp.isInDispute(state) || !isFarBehind(state));
   }
 
   /** Starts again from nothing, unless it has since it gave the answer. */
@@ -225,6 +238,11 @@ final class Shard {
     // An uncovered round is answered even if the index has it: the first answer may have been lost.
     next = Math.max(next, Math.min(index.judged(), state.watermark()));
     filled |= isCaughtUp(state);
+    if (paused) {
+
+      filled = isCaughtUp(state);
+      return false;
+    }
     if (!indexManager.isWorking() && !fetching) {
       advance(state, index);
     }

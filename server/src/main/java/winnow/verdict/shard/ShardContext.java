@@ -3,6 +3,7 @@ package winnow.verdict.shard;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
@@ -17,7 +18,13 @@ import winnow.verdict.round.Reports;
  * @param loop directs the shards, and never waits for the disk
  */
 record ShardContext(
-    Host host, Ledger ledger, Routes routes, Reports reports, Tuning tuning, Loop loop) {
+    Host host,
+    Ledger ledger,
+    Routes routes,
+    Reports reports,
+    Tuning tuning,
+    DiskRoom room,
+    Loop loop) {
   int self() {
     return ledger.self();
   }

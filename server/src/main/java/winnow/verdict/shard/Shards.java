@@ -44,6 +44,7 @@ final class Shards {
 
   private final ShardContext context;
   private final SliceInbox inbox;
+  private final ShardRoom room;
   private final List<IndexManager.Workers> workers = new ArrayList<>();
   private final List<String> stemsAtStart;
 
@@ -67,6 +68,7 @@ final class Shards {
   Shards(ShardContext context) {
     this.context = context;
     this.inbox = new SliceInbox(context);
+    this.room = new ShardRoom(context);
     this.stemsAtStart = IndexFiles.stems(context.host().disk());
   }
 
@@ -229,11 +231,14 @@ final class Shards {
       return;
     }
     arrange();
+    room.ration(state, shards, learning());
     boolean waiting = false;
     long needed = Long.MAX_VALUE;
     for (Shard shard : shards) {
       waiting |= shard.step(state);
-      needed = shard.role() == Role.SERVING ? Math.min(needed, shard.next()) : needed;
+      if (shard.role() == Role.SERVING && !shard.isPaused()) {
+        needed = Math.min(needed, shard.next());
+      }
     }
     inbox.prune(needed);
     if (waiting && !timerSet) {
@@ -361,7 +366,8 @@ final class Shards {
       shard.become(Role.DISCARDED);
     } else if (index != null
         && shards.stream().noneMatch(other -> other.role() == Role.SUCCESSOR)
-        && shard.spent.isWorthRewriting(state, index)) {
+        && shard.spent.isWorthRewriting(state, index)
+        && room.admitsRewrite(shard, shard.spent.likelyBytesLeft(index))) {
       addGeneration(shard.name.range()).become(Role.SUCCESSOR);
     }
   }
@@ -381,7 +387,8 @@ final class Shards {
     Map<HashRange, Lag> latest = new TreeMap<>();
     struggling = false;
     for (Shard shard : shards) {
-      if (shard.role() == Role.SERVING) {
+      boolean awaitsRoom = shard.isPaused() && learning().contains(shard.name.range());
+      if (shard.role() == Role.SERVING && !awaitsRoom) {
         long rows = state.watermark() - shard.next();
         Lag before = lags.get(shard.name.range());
 

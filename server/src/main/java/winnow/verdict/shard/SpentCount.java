@@ -38,6 +38,7 @@ final class SpentCount {
 
   private Map<Long, Closing> countedClosings = Map.of();
   private long closedKeys;
+  private double spentShare;
   private long restUntilMillis = Long.MIN_VALUE;
 
   SpentCount(ShardContext context, Loop worker) {
@@ -73,8 +74,14 @@ final class SpentCount {
       count(state, index, KeyCount.NONE, endSeq);
     }
     long keys = index.keys();
+    spentShare = (double) spent / Math.max(1, keys);
     boolean old = (context.now() - startMillis) * SLOW_KEYS_PER_MILLI >= keys;
     return spent > 0 && spent * (old ? WORTHWHILE_ONE_IN : URGENT_ONE_IN) >= keys;
+  }
+
+  /** About the size of the index without the keys that {@link #isWorthRewriting} found spent. */
+  long likelyBytesLeft(KeyIndex index) {
+    return (long) (index.likelyDiskBytes() * Math.max(0, 1 - spentShare));
   }
 
   private void count(LedgerState state, KeyIndex index, KeyCount soFar, long endSeq) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.BytesColumn;
 
@@ -214,6 +215,34 @@ class MergesTest {
       assertThat(disk.list("keys")).doesNotContainAnyElementsOf(oldRuns);
       assertHasEveryKey(index);
     }
+  }
+
+  @Test
+  void aMergeIsGivenUpWhenItsRoomGoesAndMadeOnceThatIsBack() {
+    long[] freeBytes = {1L << 40};
+    DiskRoom room = new DiskRoom(() -> freeBytes[0], 1 << 20);
+    IndexFiles files = new IndexFiles(new LocalDisk(folder), room, "a");
+    try (KeyIndex index = KeyIndex.open(files, new KeyHash(42), 64, MEMORY, 1)) {
+      growUntilMerging(index);
+      int withDraft = files.disk().list("keys").size();
+
+      freeBytes[0] = 0;
+      room.measure();
+      index.tidy();
+      assertThat(files.disk().list("keys")).hasSizeLessThan(withDraft);
+      for (int piece = 0; piece < PIECES / 3; piece++) {
+        grow(index);
+        index.tidy();
+        assertThat(index.isMerging()).isFalse();
+      }
+      assertHasEveryKey(index);
+
+      freeBytes[0] = 1L << 40;
+      room.measure();
+      growUntilMerging(index);
+      assertHasEveryKey(index);
+    }
+    assertThat(room.tryClaim(freeBytes[0] - room.keptBytes(DiskRoom.Use.REWRITE))).isTrue();
   }
 
   private KeyIndex open(long salt) {

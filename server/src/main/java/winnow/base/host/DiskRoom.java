@@ -1,0 +1,138 @@
+package winnow.base.host;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * The account of a node's free disk space. Each {@link Use} must leave some of it to those that
+ * matter more, and the ledger, which never asks, has the rest. Safe from any thread. Only {@link
+ * #measure} and {@link #noteWritten} wait for the disk.
+ */
+public final class DiskRoom {
+  /** What space is wanted for, in the order in which a filling disk refuses it. */
+  public enum Use {
+    /** Copies that could as well stay where they are. */
+    BALANCE,
+    /** More copies of rows or key ranges, and temporary files. */
+    COPY,
+    /** A file that is made beside the one that it replaces. */
+    REWRITE,
+    ROWS,
+    KEYS,
+    /** Keys for which there is only one other judge. */
+    NEEDED_KEYS,
+    /** The segment that a log must become before its expired rows can go. */
+    EXPIRY,
+    /** The one row by which an expiry, a drop or another change of a table takes its number. */
+    MARKER
+  }
+
+  private static final long LEAST_RESERVE_BYTES = 16 << 20;
+  private static final long MOST_RESERVE_BYTES = 1 << 30;
+
+  /** Work that did not fit is tried again after this long, since it may have shrunk. */
+  private static final long REFUSAL_MILLIS = 600_000;
+
+  /** Remembers that work did not fit, which the disk no longer shows once the work is given up. */
+  public final class Refusal {
+    private long neededFreeBytes;
+    private long untilMillis = Long.MIN_VALUE;
+
+    public synchronized void note(Use use, long bytes, long nowMillis) {
+      neededFreeBytes = keptBytes(use) + bytes;
+      untilMillis = nowMillis + REFUSAL_MILLIS;
+    }
+
+    public synchronized boolean stands(long nowMillis) {
+      return nowMillis < untilMillis && freeBytes < neededFreeBytes;
+    }
+  }
+
+  private final LongSupplier gauge;
+  private final long reserveBytes;
+  private final AtomicLong unmeasuredBytes = new AtomicLong();
+  private final Refusal keyRange = new Refusal();
+  private volatile long freeBytes;
+  private volatile boolean full;
+  private long claimedBytes;
+
+  public DiskRoom(LongSupplier gauge, long reserveBytes) {
+    this.gauge = gauge;
+    this.reserveBytes = reserveBytes;
+    measure();
+  }
+
+  public static DiskRoom of(Disk disk, Settings settings) {
+    long share = Math.clamp(disk.freeBytes() / 8, LEAST_RESERVE_BYTES, MOST_RESERVE_BYTES);
+    return new DiskRoom(disk::freeBytes, settings.getLong(Setting.STORE_RESERVE_BYTES, share));
+  }
+
+  /** For files that share no disk with a ledger. */
+  public static DiskRoom unlimited() {
+    return new DiskRoom(() -> Long.MAX_VALUE, 0);
+  }
+
+  /** What the files of queries must leave free. */
+  public static long keptFromQueries(Disk disk, Settings settings) {
+    return Math.max(
+        settings.getLong(Setting.EXEC_KEEP_FREE_DISK_BYTES),
+        of(disk, settings).keptBytes(Use.COPY));
+  }
+
+  /** What this use must leave free. */
+  public long keptBytes(Use use) {
+    return switch (use) {
+      case BALANCE -> 4 * reserveBytes;
+      case COPY -> reserveBytes * 3 / 2;
+      // Once rows are refused it takes nothing from them, and may be what lets them in again.
+      case REWRITE -> full ? keptBytes(Use.KEYS) : reserveBytes * 9 / 8;
+      case ROWS -> full ? reserveBytes * 3 / 2 : reserveBytes;
+      case KEYS -> reserveBytes / 2;
+      case NEEDED_KEYS -> reserveBytes / 4;
+      case EXPIRY -> Math.min(reserveBytes / 4, LEAST_RESERVE_BYTES);
+      case MARKER -> 1;
+    };
+  }
+
+  /** As last measured. */
+  public boolean allows(Use use) {
+    return fits(use, 0);
+  }
+
+  /** As last measured. */
+  public boolean fits(Use use, long bytes) {
+    return freeBytes - bytes >= keptBytes(use);
+  }
+
+  /** Sets room aside for one of several rewrites that run at once, if it fits beside the others. */
+  public synchronized boolean tryClaim(long bytes) {
+    boolean fits = fits(Use.REWRITE, claimedBytes + bytes);
+    claimedBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  public synchronized void release(long bytes) {
+    claimedBytes -= bytes;
+  }
+
+  /** Of the last copy of a key range that did not fit. */
+  public Refusal keyRangeRefusal() {
+    return keyRange;
+  }
+
+  /** Measures again once enough has been written to matter. */
+  public void noteWritten(long bytes) {
+    if (unmeasuredBytes.addAndGet(bytes) > reserveBytes / 16) {
+      measure();
+    }
+  }
+
+  public void measure() {
+    unmeasuredBytes.set(0);
+    long measured = gauge.getAsLong();
+    synchronized (this) {
+      freeBytes = measured;
+      full = !allows(Use.ROWS);
+    }
+  }
+}
