@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import winnow.KnownBug;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 import winnow.rows.segment.Segment;
@@ -32,8 +31,7 @@ class LostExpiryTest {
     t.world.runFor(120_000);
 
     List<Long> lost = t.services(t.node(0)).repair().lostTables();
-    KnownBug.shows(
-        "tables with lost rows", () -> assertThat(lost).as("tables with lost rows").hasSize(1));
+    assertThat(lost).as("tables with lost rows").hasSize(1);
   }
 
   private static KeyedTable withStubsOn(int nodes, String finder, String value) {

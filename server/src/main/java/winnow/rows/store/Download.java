@@ -11,6 +11,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
 
 /**
  * One file on its way to this node. A log goes on from the next source where the last one failed,
@@ -37,6 +38,7 @@ final class Download {
   }
 
   private final Host host;
+  private final Ledger ledger;
   private final Loop loop;
   private final Shelf shelf;
   private final LogOrigins origins;
@@ -53,8 +55,16 @@ final class Download {
   private int source;
   private int failuresInARow;
 
-  Download(Host host, Loop loop, Shelf shelf, LogOrigins origins, DiskHealth health, Order order) {
+  Download(
+      Host host,
+      Ledger ledger,
+      Loop loop,
+      Shelf shelf,
+      LogOrigins origins,
+      DiskHealth health,
+      Order order) {
     this.host = host;
+    this.ledger = ledger;
     this.loop = loop;
     this.shelf = shelf;
     this.origins = origins;
@@ -75,39 +85,54 @@ final class Download {
         loop,
         host.network()
             .call(order.sources.get(source), pull, host.patience().millis(TIMEOUT_MILLIS)),
-        this::receive,
+        chunk -> attempt(() -> receive(chunk)),
         this::tryNextSource);
   }
 
   private void receive(Transfers.Chunk chunk) {
+    if (order.file.segment() && position > 0 && chunk.end() != segmentBytes) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "the source's copy has become a stub");
+    }
+    segmentBytes = chunk.end();
+    long length = chunk.parts().stream().mapToLong(part -> part.length).sum();
+    Draft target = store(chunk.parts(), length);
+    long charged = chunk.busy() || health.delaysFeeds() ? YIELDING_FACTOR * length : length;
+    long pause = order.throttle.pauseAfter(charged, askedAtMillis, host.nowMillis());
+    if (position < chunk.end()) {
+      loop.after(pause, this::pull);
+      return;
+    }
+    if (order.asItIs) {
+      keepIfBest(target);
+      loop.after(pause, this::salvageFromNextSource);
+      return;
+    }
+    long stubEnd = order.file.segment() ? SharedFile.verifySegment(target.reopen(), order.file) : 0;
+    if (shelf.isFreed(order.file, stubEnd)) {
+      install(target, stubEnd, pause);
+    } else {
+      // The source may know of an expiry before this node does.
+      Callbacks.on(
+          loop,
+          ledger.read(),
+          _ -> attempt(() -> install(target, stubEnd, pause)),
+          this::tryNextSource);
+    }
+  }
+
+  private void install(Draft whole, long stubEnd, long pauseMillis) {
+    shelf.requireFreed(order.file, stubEnd);
+    if (!order.file.segment()) {
+      origins.note(order.file.extent());
+    }
+    shelf.install(whole, order.file);
+    discard();
+    loop.after(pauseMillis, () -> done.complete(true));
+  }
+
+  private void attempt(Runnable step) {
     try {
-      if (order.file.segment() && position > 0 && chunk.end() != segmentBytes) {
-        throw new WinnowException(SqlState.UNAVAILABLE, "the source's copy has become a stub");
-      }
-      segmentBytes = chunk.end();
-      long length = chunk.parts().stream().mapToLong(part -> part.length).sum();
-      Draft target = store(chunk.parts(), length);
-      long charged = chunk.busy() || health.delaysFeeds() ? YIELDING_FACTOR * length : length;
-      long pause = order.throttle.pauseAfter(charged, askedAtMillis, host.nowMillis());
-      if (position < chunk.end()) {
-        loop.after(pause, this::pull);
-        return;
-      }
-      if (order.asItIs) {
-        keepIfBest(target);
-        loop.after(pause, this::salvageFromNextSource);
-        return;
-      }
-      if (order.file.segment()) {
-        long stubEnd = SharedFile.verifySegment(target.reopen(), order.file);
-        // This shows no damage, since the source may know of an expiry before this node does.
-        shelf.requireFreed(order.file, stubEnd, SqlState.UNAVAILABLE);
-      } else {
-        origins.note(order.file.extent());
-      }
-      shelf.install(target, order.file);
-      discard();
-      loop.after(pause, () -> done.complete(true));
+      step.run();
     } catch (UncheckedIOException failure) {
       health.failed(failure);
       fail(WinnowException.of(failure));

@@ -61,7 +61,7 @@ public final class LocalStore implements Store {
       shelf.findStubsOfLiveRows();
     }
     this.health = DiskHealth.start(host, ledger);
-    this.transfers = Transfers.start(host, shelf, origins, health);
+    this.transfers = Transfers.start(host, ledger, shelf, origins, health);
     Appender.start(host, shelf, origins, health);
     Loop loop = host.loop("unmap");
     loop.every(TRIM_MILLIS, shelf::closeIdleSegments);

@@ -305,7 +305,7 @@ public final class Shelf {
     try (DiskFile file = open.apply(id.path())) {
       long size = file.size();
       if (id.segment()) {
-        requireFreed(id, SharedFile.verifySegment(file, id), SqlState.DATA_CORRUPTED);
+        requireFreed(id, SharedFile.verifySegment(file, id));
       } else {
         Chore.run(() -> ExtentLog.recover(id.extent(), file).verify(rows));
       }
@@ -321,7 +321,7 @@ public final class Shelf {
     for (FileId id = segments.after(null); id != null; id = segments.after(id)) {
       try (DiskFile file = disk.open(id.path());
           Segment segment = Segment.openUnmapped(file)) {
-        requireFreed(id, segment.stubEnd(), SqlState.DATA_CORRUPTED);
+        requireFreed(id, segment.stubEnd());
       } catch (WinnowException | UncheckedIOException failure) {
         blame(id, failure);
       }
@@ -329,10 +329,15 @@ public final class Shelf {
   }
 
   /** A stub has its segment's name and checksum, but is no copy of rows that have not expired. */
-  void requireFreed(FileId id, long stubEnd, SqlState otherwise) {
-    if (stubEnd > freed.applyAsLong(id.table())) {
-      throw new WinnowException(otherwise, "this copy has only the keys of rows that are live");
+  void requireFreed(FileId id, long stubEnd) {
+    if (!isFreed(id, stubEnd)) {
+      throw new WinnowException(
+          SqlState.DATA_CORRUPTED, "this copy has only the keys of rows that are live");
     }
+  }
+
+  boolean isFreed(FileId id, long stubEnd) {
+    return stubEnd <= freed.applyAsLong(id.table());
   }
 
   ComparedFiles compared() {

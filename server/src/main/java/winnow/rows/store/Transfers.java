@@ -15,6 +15,7 @@ import winnow.base.host.Shortage;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
 
 /** Copies logs and segments between nodes. The node that needs one pulls it. */
 public final class Transfers {
@@ -51,21 +52,24 @@ public final class Transfers {
   public record Chunk(List<byte[]> parts, long end, boolean busy) {}
 
   private final Host host;
+  private final Ledger ledger;
   private final List<Loop> loops;
   private final Shelf shelf;
   private final LogOrigins origins;
   private final DiskHealth health;
 
-  private Transfers(Host host, Shelf shelf, LogOrigins origins, DiskHealth health) {
+  private Transfers(Host host, Ledger ledger, Shelf shelf, LogOrigins origins, DiskHealth health) {
     this.host = host;
+    this.ledger = ledger;
     this.loops = IntStream.range(0, LOOPS).mapToObj(i -> host.loop("transfer-" + i)).toList();
     this.shelf = shelf;
     this.origins = origins;
     this.health = health;
   }
 
-  static Transfers start(Host host, Shelf shelf, LogOrigins origins, DiskHealth health) {
-    Transfers transfers = new Transfers(host, shelf, origins, health);
+  static Transfers start(
+      Host host, Ledger ledger, Shelf shelf, LogOrigins origins, DiskHealth health) {
+    Transfers transfers = new Transfers(host, ledger, shelf, origins, health);
     host.network()
         .serve(
             Pull.class,
@@ -104,7 +108,7 @@ public final class Transfers {
   }
 
   private CompletableFuture<Boolean> start(Download.Order order) {
-    return new Download(host, loopOf(order.file()), shelf, origins, health, order).start();
+    return new Download(host, ledger, loopOf(order.file()), shelf, origins, health, order).start();
   }
 
   /**
