@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
-import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -43,14 +42,11 @@ class NearlyFullNodeTest {
       }
 
       // A node that has just returned may be left out of the first sorts.
-      KnownBug.shows(
-          "the disk is too full to spill",
-          () -> {
-            for (int sorts = 0; sorts < 20; sorts++) {
-              assertSorts(db);
-              Pause.millis(1000);
-            }
-          });
+
+      for (int sorts = 0; sorts < 20; sorts++) {
+        assertSorts(db);
+        Pause.millis(1000);
+      }
     }
   }
 

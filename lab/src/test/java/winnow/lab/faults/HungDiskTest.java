@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -75,8 +74,7 @@ class HungDiskTest {
       rig.shim.set(0, Shim.Switch.SPILLS_HANG, 0);
 
       assertThatThrownBy(query::get).hasMessageContaining("timeout");
-      KnownBug.shows(
-          "the query has ended", () -> assertThat(ended).as("the query has ended").isTrue());
+      assertThat(ended).as("the query has ended").isTrue();
     }
   }
 

@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import winnow.base.host.Network;
+import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
@@ -107,12 +109,20 @@ final class Partners {
     }
     Step.Ready question = new Step.Ready(ledgerIndex, List.copyOf(involved));
     Map<Integer, CompletableFuture<Optional<Step.Unheard>>> answers = new TreeMap<>();
+    Set<Integer> full = ConcurrentHashMap.newKeySet();
     for (int node : involved) {
       answers.put(
           node,
           network
               .call(node, question, READY_MILLIS)
-              .handle((unheard, _) -> Optional.ofNullable(unheard)));
+              .handle(
+                  (unheard, failure) -> {
+                    if (failure != null
+                        && WinnowException.of(failure).state().equals(SqlState.DISK_FULL)) {
+                      full.add(node);
+                    }
+                    return Optional.ofNullable(unheard);
+                  }));
     }
     int before = leftOut.size();
     List<List<Integer>> cuts = new ArrayList<>();
@@ -120,7 +130,9 @@ final class Partners {
         (node, answer) -> {
           Optional<Step.Unheard> ready = WinnowException.await(answer);
           ready.ifPresent(unheard -> unheard.nodes().forEach(far -> cuts.add(List.of(node, far))));
-          if ((node != ledger.self() && ready.isEmpty()) || hasBecomeUnfit(node)) {
+          if ((node != ledger.self() && ready.isEmpty())
+              || hasBecomeUnfit(node)
+              || full.contains(node)) {
             leftOut.add(node);
           }
         });

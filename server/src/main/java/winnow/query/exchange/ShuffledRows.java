@@ -25,7 +25,8 @@ import winnow.query.read.ReadPlan;
  * just the buckets that have not been taken. No row is repeated and none is missed.
  */
 public final class ShuffledRows implements Batches {
-  private static final Set<SqlState> OF_ONE_NODE = Set.of(SqlState.UNAVAILABLE, SqlState.IO_ERROR);
+  private static final Set<SqlState> OF_ONE_NODE =
+      Set.of(SqlState.UNAVAILABLE, SqlState.IO_ERROR, SqlState.DISK_FULL);
 
   private final Exchanges.Shared shared;
   private final Partners partners;

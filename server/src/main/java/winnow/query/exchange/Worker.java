@@ -107,6 +107,10 @@ final class Worker {
         loop,
         (from, ready) -> {
           requireDisk(from);
+          if (workspace.lacksRoomToSpill()) {
+            throw new WinnowException(
+                SqlState.DISK_FULL, "node " + ledger.self() + " has no room to spill");
+          }
           return caughtUp(ready.ledgerIndex()).thenApply(_ -> unheard(ready.partners()));
         });
     network.serve(

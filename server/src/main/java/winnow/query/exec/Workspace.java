@@ -29,6 +29,7 @@ public final class Workspace {
   private static final long LARGEST_ROW_BYTES = 40 << 20;
 
   private final long shareBytes;
+  private final SpillFolder folder;
   private final QueryResources resources;
   private LongFunction<@Nullable Stamp> stamps = _ -> null;
 
@@ -66,7 +67,7 @@ public final class Workspace {
     MemoryPool pool =
         new MemoryPool(
             settings.getLong(Setting.EXEC_MEMORY_BYTES, Math.max(shareBytes, LARGEST_ROW_BYTES)));
-    SpillFolder folder = new SpillFolder(disk, DiskRoom.keptFromQueries(disk, settings));
+    folder = new SpillFolder(disk, DiskRoom.keptFromQueries(disk, settings));
     long spillBytes = settings.getLong(Setting.EXEC_SPILL_BYTES, shareBytes * 3 / 4);
     this.resources =
         new QueryResources(pool, shareBytes, folder, spillBytes, cores, ownCores, clock);
@@ -78,6 +79,11 @@ public final class Workspace {
   /** The source itself reads through this workspace, so it comes later. */
   public void findWinnersWith(WinnerSource source) {
     winners = source;
+  }
+
+  /** See {@link SpillFolder#isFull}. */
+  public boolean lacksRoomToSpill() {
+    return folder.isFull();
   }
 
   public long memoryBytes() {

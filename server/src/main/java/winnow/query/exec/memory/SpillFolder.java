@@ -1,8 +1,10 @@
 package winnow.query.exec.memory;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
+import winnow.base.host.DiskThreads;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -12,19 +14,31 @@ public final class SpillFolder {
   private static final long CHECK_EVERY_BYTES = 16 << 20;
 
   private final Disk disk;
+  private final DiskThreads threads;
   private final long keepFreeBytes;
   private final AtomicLong files = new AtomicLong();
   private final AtomicLong written = new AtomicLong();
+  private volatile boolean full;
 
   /** Deletes what an earlier process left. */
   public SpillFolder(Disk disk, long keepFreeBytes) {
     this.disk = disk;
+    this.threads = new DiskThreads(disk, "spill");
     this.keepFreeBytes = keepFreeBytes;
     disk.list(FOLDER).forEach(name -> disk.delete(FOLDER + "/" + name));
   }
 
   public long writtenBytes() {
     return written.get();
+  }
+
+  /** Whether the last look at the disk found no room. */
+  public boolean isFull() {
+    return full;
+  }
+
+  DiskThreads threads() {
+    return threads;
   }
 
   /** A file with no name, whose space is freed when it is closed. */
@@ -35,10 +49,13 @@ public final class SpillFolder {
     return file;
   }
 
-  void admit(int bytes) {
+  void admit(int bytes, BooleanSupplier stopped) {
     long before = written.getAndAdd(bytes);
-    if (before / CHECK_EVERY_BYTES != (before + bytes) / CHECK_EVERY_BYTES
-        && disk.freeBytes() < keepFreeBytes) {
+    if (before / CHECK_EVERY_BYTES == (before + bytes) / CHECK_EVERY_BYTES) {
+      return;
+    }
+    full = threads.call(stopped, disk::freeBytes, _ -> {}) < keepFreeBytes;
+    if (full) {
       throw new WinnowException(
           SqlState.DISK_FULL,
           "the query does not fit in memory, and the disk is too full to spill it");
