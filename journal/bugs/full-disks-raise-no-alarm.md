@@ -1,4 +1,4 @@
-# Open: full disks raise no alarm
+# Full disks raised no alarm
 
 **Found by** the testers of full disks (models).
 
@@ -6,6 +6,6 @@
 
 **Cause.** `Health` does not look at whether members are writable.
 
-**No fix was tried.** The flag is also off while a started node fetches rows that it lacks, which needs no operator.
+**Fix.** Each node tells the ledger what it has no room for, and `Health` makes an alarm of that. `writable` would not do, since it is also off while a started node fetches rows. It needs level 2.
 
-**Test.** `FullDisksTest.anAlarmSaysThatNoRowsAreTaken`, as a known bug.
+**Test.** `FullDisksTest.anAlarmSaysThatNoRowsAreTaken`.

@@ -1,4 +1,4 @@
-# Open: full disks stop the expiry that would free them
+# Full disks stopped the expiry that would have freed them
 
 **Found by** the positions tester (a model).
 
@@ -6,6 +6,8 @@
 
 **Cause.** An expiry takes its number by storing a marker row, which nodes below their reserve refuse like any other. By reading, freeing also waits for extents to be frozen, which needs writable nodes.
 
-**No fix was tried.**
+**Fix.** A marker goes to full disks if too few others are left, and they take it. They also freeze the logs that have expired rows. Both need level 2.
 
-**Test.** `FullDisksTest.rowsCanBeExpiredToMakeRoom`, as a known bug. It shows the statement, and not `retention`.
+**Tests.** `FullDisksTest.rowsCanBeExpired…` and `expiredRowsOfALog…`. The tester's case shows `retention` on real disks.
+
+**Limit.** A disk that another program has filled to the last megabytes cannot make a segment or a stub.

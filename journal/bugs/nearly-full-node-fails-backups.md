@@ -12,5 +12,5 @@
 
 **Cost.** If no node has room, the error comes after 60 s.
 
-**Still open.** In the tester's case all three audits now pass, but two of three backups fail after 60 s. The likely cause, only read: the node also takes part in other nodes' sorts,
-and `ShuffledRows` does not go round a partner that answers `53100`. `NearlyFullNodeTest` shows it for a large sort through a node that has room. It runs no backup.
+**A second cause.** Two of three backups still failed, since the node also takes part in other nodes' sorts, and `ShuffledRows` did not go round a partner that answers `53100`.
+It now starts again without the nodes that say they have no room to spill. `NearlyFullNodeTest` shows that for a large sort. It runs no backup.
