@@ -88,7 +88,13 @@ class SoleVoterCopyTest {
     copy.kill(0);
     Files.move(copy.folder(0), copy.dir().resolve("elsewhere"));
 
-    showTwoWinnersOnceTheOriginalStarts(winners);
+    KnownBug.shows(
+        "the winners of one key",
+        () -> {
+          original.start(0);
+          winners.addAll(winnerAfterInsert(original, "original"));
+          assertThat(winners).as("the winners of one key").hasSize(1);
+        });
   }
 
   @Test
@@ -106,19 +112,25 @@ class SoleVoterCopyTest {
       assertThat(startUntilItWaits(older).isDone()).isFalse();
     }
 
-    KnownBug.shows("its copy " + original.folder(0), () -> copy.start(0));
+    copy.start(0);
+    assertThat(winnerAfterInsert(copy, "copy")).containsExactly("copy");
   }
 
   @Test
   void aKeyKeepsItsWinnerAfterTheCopyServedAtTheSameAddress() throws Exception {
     lengthenAndKillTheOriginal();
-    Set<String> winners = new HashSet<>();
     Path aside = Files.move(original.folder(0), original.dir().resolve("aside"));
     try (var inItsPlace = new ProcessCluster(copy.dir(), 1, originalPort(), Map.of())) {
-      winners.addAll(winnerAfterInsert(inItsPlace.up("768m", List.of()), "copy"));
+      winnerAfterInsert(inItsPlace.up("768m", List.of()), "copy");
     }
     Files.move(aside, original.folder(0));
-    showTwoWinnersOnceTheOriginalStarts(winners);
+
+    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy " + copy.folder(0));
+
+    Files.move(original.folder(0), aside);
+    Folders.copy(copy.folder(0), original.folder(0));
+    original.start(0);
+    assertThat(winnerAfterInsert(original, "original")).containsExactly("copy");
   }
 
   private int originalPort() {
@@ -134,16 +146,6 @@ class SoleVoterCopyTest {
     }
     original.restart(0, 0);
     original.kill(0);
-  }
-
-  private void showTwoWinnersOnceTheOriginalStarts(Set<String> winners) {
-    KnownBug.shows(
-        "the winners of one key",
-        () -> {
-          original.start(0);
-          winners.addAll(winnerAfterInsert(original, "original"));
-          assertThat(winners).as("the winners of one key").hasSize(1);
-        });
   }
 
   private static FutureTask<?> startUntilItWaits(ProcessCluster cluster) throws Exception {

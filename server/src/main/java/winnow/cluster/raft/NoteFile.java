@@ -12,6 +12,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -24,7 +25,8 @@ import java.util.Set;
 /**
  * The file of a {@link RestartNote}, which one process at a time holds. Its name has the number of
  * the machine's boot, so that a copy is of no use after a reboot. A link beside it leads to the
- * node's folder, and both are deleted once that is gone and the note has long been idle.
+ * folder that last served as this member, and both are deleted once that is gone and the note has
+ * long been idle.
  *
  * <p>It holds its own inode number, the content's length, the content, the content's hash, and a
  * recent time of modification. A copy has another inode, or else a later time. Release 0.6.0
@@ -60,12 +62,7 @@ final class NoteFile implements Closeable {
   }
 
   static NoteFile open(NodePaths paths, long identity) throws IOException {
-    Path notes = notes(paths);
-    Files.createDirectories(notes, PosixFilePermissions.asFileAttribute(PRIVATE));
-    if (!Files.getAttribute(notes, "unix:uid", NOFOLLOW_LINKS).equals(user())
-        || !Files.getPosixFilePermissions(notes, NOFOLLOW_LINKS).equals(PRIVATE)) {
-      throw new IOException("other users have access to " + notes);
-    }
+    Path notes = privateNotes(paths);
     sweep(notes);
     String name = name(identity);
     RandomAccessFile file = new RandomAccessFile(notes.resolve(name).toFile(), "rw");
@@ -73,8 +70,6 @@ final class NoteFile implements Closeable {
       if (file.getChannel().tryLock() == null) {
         throw new IOException("another process of this member has it");
       }
-      Files.deleteIfExists(notes.resolve(name + LINK));
-      Files.createSymbolicLink(notes.resolve(name + LINK), paths.data().toAbsolutePath());
       return new NoteFile(file, notes.resolve(name));
     } catch (IOException failure) {
       file.close();
@@ -82,8 +77,27 @@ final class NoteFile implements Closeable {
     }
   }
 
+  private static Path privateNotes(NodePaths paths) throws IOException {
+    Path notes = notes(paths);
+    Files.createDirectories(notes, PosixFilePermissions.asFileAttribute(PRIVATE));
+    if (!Files.getAttribute(notes, "unix:uid", NOFOLLOW_LINKS).equals(user())
+        || !Files.getPosixFilePermissions(notes, NOFOLLOW_LINKS).equals(PRIVATE)) {
+      throw new IOException("other users have access to " + notes);
+    }
+    return notes;
+  }
+
+  /** It needs no note, which an earlier process may have held when this one started. */
+  static void becomeLastFolder(NodePaths paths, long identity) throws IOException {
+    Path link = privateNotes(paths).resolve(name(identity) + LINK);
+    Path draft = link.resolveSibling(link.getFileName() + ".new");
+    Files.deleteIfExists(draft);
+    Files.createSymbolicLink(draft, paths.data().toAbsolutePath());
+    Files.move(draft, link, StandardCopyOption.ATOMIC_MOVE);
+  }
+
   /**
-   * The member's last folder on this machine since its boot, if that is another and still exists.
+   * The folder that last served as the member since the boot, if it is another and still exists.
    */
   static Optional<Path> lastFolder(NodePaths paths, long identity) throws IOException {
     Path link = notes(paths).resolve(name(identity) + LINK);
@@ -105,9 +119,11 @@ final class NoteFile implements Closeable {
   }
 
   private static void sweep(Path notes) throws IOException {
-    try (DirectoryStream<Path> links = Files.newDirectoryStream(notes, "*" + LINK)) {
-      for (Path link : links) {
-        Path note = notes.resolve(link.getFileName().toString().replace(LINK, ""));
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(notes, "[0-9a-f]*-*")) {
+      for (Path entry : entries) {
+        String name = entry.getFileName().toString().replaceFirst("[.].*", "");
+        Path note = notes.resolve(name);
+        Path link = notes.resolve(name + LINK);
         if (Files.notExists(link) && isAbandoned(note)) {
           Files.deleteIfExists(note);
           Files.deleteIfExists(link);

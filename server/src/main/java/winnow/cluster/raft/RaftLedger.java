@@ -142,7 +142,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
     RaftLedger ledger = new RaftLedger(host, paths, record, place, papers, papers.cluster().id());
     joined.complete(ledger.roster);
-    return ledger.finish(() -> ledger.resume(seeds));
+    return ledger.finish(() -> ledger.resume(paths, seeds));
   }
 
   /** Whether the disk has never been a member's, as far as it knows. */
@@ -176,6 +176,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           ledger.core.start(true);
           ledger.persist(() -> ledger.propose(found));
           founding.spend().run();
+          SupersededFolder.supersedeOthers(paths, papers.identity());
           ledger.savePapersWithSpare();
           ledger.admitOthers();
         });
@@ -219,7 +220,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     return this;
   }
 
-  private void resume(List<String> seeds) {
+  private void resume(NodePaths paths, List<String> seeds) {
     long identity = papers.identity();
     WinnowException.await(Tenancy.requireOwnAddress(host, roster));
     remember(seeds);
@@ -239,6 +240,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       WinnowException.await(Tenancy.requireVacant(host, last, last.place().link(), place.link()));
       persist(() -> propose(new MemberCommand.Move(self(), place.orInZoneOf(last.place()))));
     }
+    SupersededFolder.supersedeOthers(paths, identity);
     warnIfUnsaved(this::savePapersWithSpare);
     warnOfMissingZones();
   }

@@ -23,7 +23,16 @@ final class SupersededFolder {
 
   private SupersededFolder() {}
 
-  /** Call it before the {@link RestartNote} is opened, which makes this folder the last. */
+  /** Call it once the ledger has accepted this folder, and before it serves. */
+  static void supersedeOthers(NodePaths paths, long identity) {
+    try {
+      NoteFile.becomeLastFolder(paths, identity);
+    } catch (IOException failure) {
+      LOG.warn(
+          "An older copy of this folder would not be kept from starting: {}", failure.toString());
+    }
+  }
+
   static void refuse(NodePaths paths, NodeIdentity papers, Member.Place here) {
     Member last = papers.cluster().member(papers.member());
     if (last == null
@@ -31,34 +40,32 @@ final class SupersededFolder {
         || !papers.cluster().voters().equals(List.of(last.id()))) {
       return;
     }
-    Optional<Path> newer = newerCopy(paths, papers, here);
+    Optional<Path> newer = newerCopy(paths, papers);
     if (newer.isPresent()) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
           "this folder is out of date: its copy " + newer.get() + " has gone on since",
-          "Start that one only if it has served. Otherwise, or to give up all that it has stored,"
-              + " stop it and rename its folder.");
+          "Start that one. To give up all that it has stored, stop it and rename its folder.");
     }
   }
 
-  private static Optional<Path> newerCopy(NodePaths paths, NodeIdentity papers, Member.Place here) {
+  private static Optional<Path> newerCopy(NodePaths paths, NodeIdentity papers) {
     try {
-      return NoteFile.lastFolder(paths, papers.identity())
-          .filter(last -> hasGoneOn(last, papers, here));
+      return NoteFile.lastFolder(paths, papers.identity()).filter(last -> hasGoneOn(last, papers));
     } catch (IOException | UncheckedIOException | WinnowException failure) {
       LOG.warn("The folder that this member last ran here cannot be read: {}", failure.toString());
       return Optional.empty();
     }
   }
 
-  /** One that has taken the member elsewhere has its own history, which may be the shorter. */
-  private static boolean hasGoneOn(Path folder, NodeIdentity papers, Member.Place here) {
+  /**
+   * Each start puts an entry of a new leadership into the papers. So only a copy that was taken of
+   * the folder as it is now has the same tip, whichever history is the longer.
+   */
+  private static boolean hasGoneOn(Path folder, NodeIdentity papers) {
     NodeIdentity theirs = NodeIdentity.load(new LocalDisk(folder));
-    if (theirs == null || theirs.identity() != papers.identity()) {
-      return false;
-    }
-    Member there = theirs.cluster().member(theirs.member());
-    return theirs.index() > papers.index()
-        || (there != null && !there.place().link().equals(here.link()));
+    return theirs != null
+        && theirs.identity() == papers.identity()
+        && !theirs.tip().equals(papers.tip());
   }
 }

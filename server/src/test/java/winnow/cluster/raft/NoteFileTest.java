@@ -23,6 +23,8 @@ class NoteFileTest {
   void anOldNoteIsDeletedIfItsFolderIsGone() throws IOException {
     open("gone", 1).close();
     open(".", 2).close();
+    NodePaths neverServed = new NodePaths(memory, null, memory);
+    NoteFile.open(neverServed, 4).close();
     ageAll();
 
     open(".", 3).close();
@@ -101,7 +103,10 @@ class NoteFileTest {
   }
 
   private NoteFile open(String folder, long identity) throws IOException {
-    return NoteFile.open(new NodePaths(memory.resolve(folder), null, memory), identity);
+    NodePaths paths = new NodePaths(memory.resolve(folder), null, memory);
+    NoteFile note = NoteFile.open(paths, identity);
+    NoteFile.becomeLastFolder(paths, identity);
+    return note;
   }
 
   private void ageAll() throws IOException {
