@@ -27,7 +27,7 @@ final class RestartNote {
       Witnesses witnesses) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RestartNote.class);
-  private static final Envelope<Noted> FORMAT = new Envelope<>("restart note", 1, Noted.class);
+  static final Envelope<Noted> FORMAT = new Envelope<>("restart note", 1, Noted.class);
 
   private @Nullable NoteFile file;
 

@@ -77,15 +77,45 @@ class RestartNoteTest {
     String dead = Integer.toString(leader.id());
     List.of(follower, leader).forEach(TestNode::stop);
 
-    follower.start();
+    showsAWaitFor(dead, follower, version);
+  }
 
-    await("a verdict", () -> follower.serves() || follower.giveUp().isNotable());
+  @Test
+  void theLeaderServesIfItsFirstWitnessDiedWhileItWasStopped() {
+    long version = write(leader, 1);
+    TestNode witness = stopTheLeaderAndFindItsFirstWitness();
+    String dead = Integer.toString(witness.id());
+    witness.stop();
+
+    showsAWaitFor(dead, leader, version);
+  }
+
+  @Test
+  void theLeaderServesIfTheOtherVoterDiedWhileItWasStopped() {
+    long version = write(leader, 1);
+    cluster.others(leader, stopTheLeaderAndFindItsFirstWitness()).forEach(TestNode::stop);
+
+    leader.start();
+
+    assertThat(version(leader)).isEqualTo(version);
+  }
+
+  private TestNode stopTheLeaderAndFindItsFirstWitness() {
+    await("two witnesses", () -> leader.witnesses().size() == 2);
+    leader.stop();
+    return leader.witnesses().getFirst() == follower.id() ? follower : third;
+  }
+
+  private static void showsAWaitFor(String dead, TestNode restarted, long version) {
+    restarted.start();
+
+    await("a verdict", () -> restarted.serves() || restarted.giveUp().isNotable());
     KnownBug.shows(
         "Waiting for node " + dead + ", since this node cannot show that its log is current",
-        () -> assertThat(follower.serves() ? "" : follower.giveUp().reason()).isEmpty());
-    assertThat(follower.giveUp().describe()).contains("winnow give-up --at sql " + dead);
-    follower.giveUp(dead);
-    assertThat(version(follower)).isEqualTo(version);
+        () -> assertThat(restarted.serves() ? "" : restarted.giveUp().reason()).isEmpty());
+    assertThat(restarted.giveUp().describe()).contains("winnow give-up --at sql " + dead);
+    restarted.giveUp(dead);
+    assertThat(version(restarted)).isEqualTo(version);
   }
 
   /** The one that vouches never stopped, but was cut off, and lacks the entries. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -217,6 +218,16 @@ public final class TestNode {
     clone.writeNote(readNote());
     cluster.nodes.add(clone);
     return clone;
+  }
+
+  /** Those that its restart note names, also while it runs. None while that is being written. */
+  List<Integer> witnesses() {
+    try (DataInputStream in = new DataInputStream(Files.newInputStream(note()))) {
+      in.skipNBytes(Long.BYTES);
+      return RestartNote.FORMAT.open(in.readNBytes(in.readInt())).witnesses().members();
+    } catch (IOException | WinnowException _) {
+      return List.of();
+    }
   }
 
   private byte[] readNote() throws IOException {
