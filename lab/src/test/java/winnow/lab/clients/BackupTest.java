@@ -19,6 +19,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import winnow.base.wire.Envelope;
-import winnow.cluster.ledger.Restoration;
 import winnow.door.session.backup.BackupCut;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
@@ -162,9 +162,11 @@ class BackupTest {
       assertThat(rows(again, DIGEST.replace("_seq * id", "_seq")))
           .isEqualTo(rows(db, DIGEST.replace("_seq * id", "_seq")));
       assertThatThrownBy(() -> asOf(again, saved + 1, REPORT)).hasMessageContaining("gap");
+      Duration since2025 = Duration.between(Instant.parse("2025-01-01T00:00:00Z"), Instant.now());
+      long ofARestoreNow = (1L << 43) + 16_384 * since2025.toMillis();
       assertThat(number(again, "SELECT watermark()"))
           .as("above 16 million rows a second, and below the next restore of the first backup")
-          .isBetween(reachable, Restoration.firstNewSeq(saved, System.currentTimeMillis()));
+          .isBetween(reachable, ofARestoreNow);
     }
   }
 

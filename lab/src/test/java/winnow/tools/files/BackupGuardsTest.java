@@ -9,6 +9,7 @@ import static winnow.tools.files.Commands.NOWHERE;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
@@ -106,7 +106,61 @@ class BackupGuardsTest {
 
     run("backup", backup);
 
-    KnownBug.shows("Expecting code to raise a throwable", () -> assertExpiryWaits("t"));
+    assertExpiryWaits("t");
+    Files.move(backup, dir.resolve("copy"));
+    run("backup", Files.move(original, backup));
+    expire("t");
+  }
+
+  /** Hard links stand for the clone of a disk, so what it does to the lock's file is undone. */
+  @Test
+  void ofTwoClonesThatTakeTurnsOnlyOneLetsRowsExpire() throws Exception {
+    create("WITH (expire_after_backup = on)");
+    run("backup", backup);
+    Path clone = dir.resolve("clone");
+    ProcessCluster.run(List.of("cp", "-Rl", backup.toString(), clone.toString()), Map.of());
+    insert("t", 1, 1);
+    run("backup", backup);
+    expire("t");
+
+    Path lock = backup.resolve("lock");
+    byte[] id = Files.readAllBytes(lock);
+    FileTime written = Files.getLastModifiedTime(lock);
+    Path whole = Files.move(backup, dir.resolve("shelf"));
+    Files.move(clone, backup);
+    for (int day = 2; day <= 3; day++) {
+      insert("t", day, 1);
+      assertThat(run("backup", backup)).contains("lets no rows expire");
+      assertExpiryWaits("t");
+    }
+
+    Files.move(backup, clone);
+    Files.move(whole, backup);
+    Files.setLastModifiedTime(Files.write(lock, id), written);
+    run("backup", backup);
+    expire("t");
+    assertThat(run("restore", backup, "--check")).contains(": 300 winners");
+  }
+
+  @Test
+  void aPositionFromARestoreThatNumberedHigherIsRefused() throws Exception {
+    String follow = "SELECT count(*) FROM t WHERE _seq >= ";
+    create("");
+    insert("t", 1, 1);
+    run("backup", backup);
+    restoreIntoANewCluster();
+    long resumed = number(db, "SELECT watermark()");
+    insert("t", 2, 1);
+
+    long aFastMinute = 60 * 16_384_000L;
+    for (long position : List.of(resumed + aFastMinute, resumed + (1L << 40))) {
+      assertThatThrownBy(() -> number(db, follow + position))
+          .hasMessageContaining("far above all numbers of this restored cluster");
+    }
+    assertThat(number(db, follow + resumed)).isEqualTo(100);
+    assertThat(number(db, follow + (resumed + 1_000_000))).isZero();
+    execute(db, "SET winnow.check_positions = off");
+    assertThat(number(db, follow + (resumed + aFastMinute))).isZero();
   }
 
   @Test

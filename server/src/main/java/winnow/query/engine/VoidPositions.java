@@ -16,7 +16,7 @@ import winnow.query.read.ExpiredRows;
 
 /**
  * The positions from which a job that follows a table cannot go on, because it would miss rows or
- * see some again: those below the floor, of an earlier table of this name, or in a restore's gap.
+ * see some again: those below the floor, of an earlier table of this name, or of a cluster that a restore has replaced.
  *
  * @param views those whose replacement counts
  * @param ofTable whether what has happened to the table itself counts too
@@ -51,6 +51,10 @@ record VoidPositions(Query query, Plan.Scan scan, Set<String> views, boolean ofT
           "but \"%s\", or a view of it, took the place of another at %d"
               .formatted(scan.table().name(), replacedAt()),
           "must start again from 0");
+    }
+    if (Restoration.isBeyondReach(query.shared().ledger().state(), firstSeq)) {
+      return refusal(
+          firstSeq, "far above all numbers of this restored cluster", "must start again from 0");
     }
     Restoration.Gap gap = ofTable ? Restoration.gapAround(catalog(), firstSeq) : null;
     return gap == null

@@ -73,19 +73,19 @@ public final class Backup {
     if (!Presence.exists(whole)) {
       // As in a node's folder: only its owner may read the rows, and its name is durable.
       new LocalDisk(Objects.requireNonNull(whole.getParent()))
-          .create(whole.getFileName() + "/lock")
+          .create(whole.getFileName() + "/" + FolderName.LOCK)
           .close();
     }
     try (FileChannel lock =
         FileChannel.open(
-            folder.resolve("lock"),
+            folder.resolve(FolderName.LOCK),
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
             StandardOpenOption.WRITE)) {
       if (lock.tryLock() == null) {
         throw Problems.of("another backup is writing to " + folder);
       }
-      String name = BackupFolder.name(folder, lock);
+      FolderName name = new FolderName(folder, lock);
       for (int cuts = 1; ; cuts++) {
         try {
           if (save(name)) {
@@ -111,17 +111,18 @@ public final class Backup {
   }
 
   /** Returns false if keys have gone meanwhile, so that it takes a later cut. */
-  private boolean save(String name) throws SQLException, IOException {
+  private boolean save(FolderName name) throws SQLException, IOException {
     CountedCut counted = cut().without(WorkingTable::isUnfinished);
     try (var _ = new HoldRenewal(crew.control(), counted.cut())) {
       return save(counted, name);
     }
   }
 
-  private boolean save(CountedCut counted, String name) throws SQLException, IOException {
+  private boolean save(CountedCut counted, FolderName folderName) throws SQLException, IOException {
     BackupCut cut = counted.cut();
     BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
     BackupManifest earlier = runs.begin(cut);
+    String name = folderName.forRun(earlier, cut.catalog());
     List<Span> missing = BackupPlan.missing(crew, earlier, cut);
     Catalog later = look().catalog();
     if (runs.dropStrandedParts(earlier, later)

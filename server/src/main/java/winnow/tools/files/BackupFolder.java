@@ -1,16 +1,12 @@
 package winnow.tools.files;
 
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Presence;
 import winnow.base.row.Table;
@@ -91,19 +87,6 @@ final class BackupFolder {
           "The cluster went back to an earlier state, or has lost the times of that run. Keep this"
               + " folder, which may have rows that the cluster lost, and use a new one.");
     }
-  }
-
-  /**
-   * Tells a folder from its copies, and from any other that takes its place. The random part is in
-   * the lock's file, which is no part of the backup.
-   */
-  static String name(Path folder, FileChannel lock) throws IOException {
-    if (lock.size() == 0) {
-      lock.write(StandardCharsets.UTF_8.encode(UUID.randomUUID().toString()));
-      lock.force(true);
-    }
-    byte[] id = Channels.newInputStream(lock.position(0)).readAllBytes();
-    return "%s (%s)".formatted(folder.toRealPath(), UUID.nameUUIDFromBytes(id));
   }
 
   void finish(BackupManifest whole) throws IOException {
