@@ -45,7 +45,8 @@ final class SupersededFolder {
       throw new WinnowException(
           SqlState.WRONG_STATE,
           "this folder is out of date: its copy " + newer.get() + " has gone on since",
-          "Start that one. To give up all that it has stored, stop it and rename its folder.");
+          "Start that one only if it has served. Otherwise, or to give up all that it has stored,"
+              + " stop it and rename its folder.");
     }
   }
 
