@@ -386,6 +386,12 @@ final class Voter {
   }
 
   private void survey(LogStatus own) {
+    boolean awaitsAll = own.voters().isOnly(self) && !roster.others().isEmpty();
+    if (awaitsAll && own.trust() == Trust.UNCHECKED && !acceptsDamage) {
+      // A crash may have kept a retirement from the papers.
+      Image committed = CommittedLog.replay(folder);
+      roster.learn(committed.index(), committed.state().cluster());
+    }
     if (!acceptsDamage && handover.begin(own)) {
       surveyor.begin(own, note.witnesses());
     } else {

@@ -141,7 +141,9 @@ class RestartTest {
 
       staying.start();
 
-      showsAWait(staying, Integer.toString(id));
+      await("service or a long wait", () -> staying.serves() || staying.giveUp().isNotable());
+      assertThat(staying.awaited()).isEmpty();
+      write(staying, 1);
     }
   }
 
