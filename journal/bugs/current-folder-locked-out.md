@@ -1,11 +1,13 @@
 # A sole voter's current folder is refused as out of date
 
-**Found by** the second record tester (a model), in [a fix](old-folder-with-the-longer-history.md). No release had it. **Open.**
+**Found by** the second record tester (a model), in [a fix](old-folder-with-the-longer-history.md). No release had it.
 
-**How it shows.** A single node moves to another port. A copy from before the move is started at a third, only waits, and is stopped. The current folder then refuses to start, and names that copy. Renaming the copy should free it.
+**How it showed.** A single node moved to another port. A copy from before the move was started at a third, only waited, and was stopped. The current folder then refused to start, and named that copy.
 
-**Cause,** only read. The waiting copy takes the restart note's link, and its former address passes for a move.
+**Cause.** Any start took the restart note's link, so `SupersededFolder` had to guess from lengths and addresses whether that folder had served.
 
-**So far.** The hint no longer says to start the copy unless that has served. The earlier fix stays, since it replaces two winners by a refusal. To try: make the link only once the wait has ended.
+**Fix.** A folder takes the link only once the ledger has accepted it, just before it serves. Another folder then starts only if its papers end in the same entry, as a fresh copy's do. Old notes without a link are swept too.
 
-**Test.** `SoleVoterCopyTest.theCurrentFolderStartsAfterAnOlderOneHasOnlyWaited`, expected to fail.
+**Cost.** A link that 0.6.0 left still counts, although that folder may only have waited. So does one whose folder was since replaced by an older copy. Renaming that folder ends the refusal.
+
+**Test.** `SoleVoterCopyTest.theCurrentFolderStartsAfterAnOlderOneHasOnlyWaited`.

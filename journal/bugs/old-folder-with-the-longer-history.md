@@ -6,11 +6,10 @@
 
 **Cause.** `SupersededFolder` took the copy to have gone on only if its ledger was longer. After a fork, the lengths say nothing.
 
-**Fix.** A copy has also gone on if its papers have the member at another address. It costs nothing.
+**Fix.** The restart note's link now leads to [the folder that served last](current-folder-locked-out.md). That has gone on unless both folders' papers end in the same entry.
 
-**Not chosen.** Going by the restart note's link alone: a copy that was refused at its start leaves that link too, and would then lock the original out.
+**A failed fix** also counted a move to another address. The second record tester (a model) found that it missed a copy which served at the same address, and could lock the current folder out.
 
-**Test.** `SoleVoterCopyTest.norDoesItIfItsOwnHistoryIsTheLonger`.
+**Not chosen.** Going by the link alone would refuse a fresh copy of the stopped folder, as on a move to a larger disk.
 
-**Still open,** as the second record tester (a model) found: a copy that served at the same address shows no move (`aKeyKeepsItsWinnerAfterTheCopyServedAtTheSameAddress`).
-A link that is made only once a folder serves would mend both this and [the lock-out](current-folder-locked-out.md).
+**Tests.** `SoleVoterCopyTest.norDoesItIfItsOwnHistoryIsTheLonger` and `aKeyKeepsItsWinnerAfterTheCopyServedAtTheSameAddress`.

@@ -15,8 +15,10 @@ The first fix kept no list in the founder's first process, as the tester of the 
 
 **Tests.** `RestartTest`.
 
-**Left.** A crash in the milliseconds between applying a retirement and saving the papers still needs `give-up`, which then loses nothing. So does an address
-that had moved before the upgrade, or before the node joined.
-The tester of the recorded history (a model) met the first by chance. `aSoleVoterThatCrashesAsADrainEnds…` and `aVoterThatJoinedByAFormerAddress…` are expected to fail.
+**A crash between a retirement and the saving of the papers** still meant a wait, as the tester of the recorded history (a model) found by chance. A sole voter with other members now replays its own committed log
+before it asks them (`CommittedLog`), so it reads that log twice at a start. The test is `aSoleVoterThatCrashesAsADrainEnds…`.
+
+**Left.** An address that had moved before the upgrade, or before the node joined, still needs `give-up` (`aVoterThatJoinedByAFormerAddress…`, expected to fail).
+Taking a peer's word that it is a former address was not built: a newer voter may have that address by now, and the peer may be as old as this folder.
 
 **Cost.** One small file, `ledger/seeds`.

@@ -15,6 +15,11 @@ The first fix answered 0.6.0's last call with a text, which a run of that comman
 
 **Test.** `BackupGuardsTest.onlyTheFirstFolder…` and `neitherACopy…`.
 
-**Still open.** A tester of the fix (a model) let two disks take turns at one path, the second begun as a copy of the first. They share path and id,
-so a run into the copy let rows expire that the first lacked. Knowing the folder also by its last run's watermark might mend it, and was not tried.
-`BackupGuardsTest.aCopyAtTheSamePath…` shows it.
+**A copy at the same path.** A tester of the fix (a model) let two disks take turns at one path, the second begun as a copy of the first. They shared path and id,
+so a run into the copy let rows expire that the first lacked. `FolderName` now has two more marks:
+
+- The time at which the lock's file was made. A copy of the files has another (`aCopyAtTheSamePath…`). An inode number was not chosen, since fresh disks give out the same ones, and some mounts change them.
+- A folder that ends before the last run that counted gets a new id (`ofTwoClonesThatTakeTurns…`).
+
+Nothing tells a clone of the whole disk from its original until one has had a run. The same holds for `cp -a` where the file system keeps no times of creation. That one then is the awaited folder, and has every expired row.
+The cost: a folder that is put back from a copy or a snapshot needs `--take-over`.

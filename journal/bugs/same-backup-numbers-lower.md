@@ -1,6 +1,6 @@
 # A later restore of the same backup numbers lower
 
-**Found by** the tester of the operator's fixes (a model). **Still open.**
+**Found by** the tester of the operator's fixes (a model). **Mended in part.**
 
 **How it showed.** A cluster was restored under a clock that was an hour fast, and backed up. That backup was restored within the hour, and again two hours later. The watermark fell by 10^12, and a job that followed a table saw no new row and no error. 0.6.0 does not do this.
 
@@ -12,6 +12,12 @@
 - `max(watermark + a small gap, clock)` gives up the third. A single restore under a slow clock would then reuse numbers that the old cluster gave after its backup.
 - Refusing to restore while the clock is behind would make a backup useless for as long as a clock was once fast.
 
-Not tried: refusing a follower's position that lies far above the watermark of a restored cluster.
+None helps if one backup is restored under a fast clock and then under a right one. The second restore sees the same folder and clock as if the first had never been.
 
-**Test.** `RestoredNumbersTest.aBackupFromAheadOfTheClockNumbersHigherAtItsLaterRestore`, expected to fail.
+**Fix.** A restored cluster refuses a read that starts over 16,384,000 above its last number, which is what a second of the clock is worth. The job gets `22023` in place of no rows.
+
+**Cost.** On a restored cluster, a query such as `_seq > 9e18` needs `SET winnow.check_positions = off`.
+
+**Tests.** `BackupGuardsTest.aPositionFromARestoreThatNumberedHigherIsRefused`. `BackupTest` took its upper bound from the function under test, and now works it out itself.
+
+**Still open.** The numbers can still fall (`RestoredNumbersTest.aBackupFromAheadOfTheClock…`, expected to fail). A job that first reads once the new cluster has come that near its position is not told.

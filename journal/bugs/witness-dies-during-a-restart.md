@@ -20,3 +20,4 @@ It is now renewed every 50 ms, and before a change of voters is acknowledged. On
 
 **Tests.** That test killed nodes 1 and 2 whoever led, and so could also ask for the impossible order. It now kills the two followers, as early as before. The other order is
 `RestartNoteTest.aFollowerServesIfTheLeaderDiedWhileItWasStopped`, which is expected to fail, and checks that `give-up` then loses nothing.
+A reviewer (a model) found that neither restarts the leader. `theLeaderServesIfItsFirstWitnessDied…`, also expected to fail, and `theLeaderServesIfTheOtherVoterDied…` do. They read the order from the stopped leader's note.
