@@ -16,7 +16,8 @@ import winnow.query.read.ExpiredRows;
 
 /**
  * The positions from which a job that follows a table cannot go on, because it would miss rows or
- * see some again: those below the floor, of an earlier table of this name, or of a cluster that a restore has replaced.
+ * see some again: those below the floor, of an earlier table of this name, or of a cluster that a
+ * restore has replaced.
  *
  * @param views those whose replacement counts
  * @param ofTable whether what has happened to the table itself counts too
