@@ -30,7 +30,7 @@ final class RequestGuard {
   private @Nullable Proof last;
 
   /** Checking a password takes milliseconds by design, so a connection does it once. */
-  private record Proof(String credentials, Verifier verifier) {}
+  private record Proof(String credentials, Verifier verifier, boolean unconfirmed) {}
 
   RequestGuard(Sessions node, boolean secure) {
     this.node = node;
@@ -62,17 +62,22 @@ final class RequestGuard {
     boolean known =
         last != null && last.credentials().equals(given) && node.isCurrent(user, last.verifier());
     if (secure && !known) {
-      Verifier verifier = node.verifier(user);
+      Session.Login login = node.challenge(user);
+      Verifier verifier = Objects.requireNonNull(login.proof());
       if (colon < 0 || !verifier.accepts(given.substring(colon + 1))) {
         // A browser asks without a password first.
         if (!given.isEmpty()) {
           FailedLogins.log("HTTP", colon < 0 ? "" : user, exchange.client());
         }
-        throw new WinnowException(SqlState.BAD_PASSWORD, "a role's name and password are needed");
+        var wrong =
+            new WinnowException(SqlState.BAD_PASSWORD, "a role's name and password are needed");
+        throw colon < 0 ? wrong : login.refusal(wrong);
       }
-      last = new Proof(given, verifier);
+      last = new Proof(given, verifier, login.unconfirmed());
     }
-    return new Session.Login(user, secure ? Objects.requireNonNull(last).verifier() : null);
+    return secure
+        ? new Session.Login(user, Objects.requireNonNull(last).verifier(), last.unconfirmed())
+        : new Session.Login(user, null);
   }
 
   private static String decode(String header) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +20,6 @@ import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.role.FailedLogins;
 import winnow.door.session.role.Roles;
-import winnow.door.session.role.Verifier;
 import winnow.door.session.socket.Pipe;
 
 /** The opening of a connection: TLS, the client's name and settings, and its password. */
@@ -72,7 +72,7 @@ final class Startup {
     String user = take(settings, "user", Roles.FIRST_ADMIN);
     String database = take(settings, "database", "winnow");
     addOptions(take(settings, "options", ""), settings);
-    Verifier proof = tls == null ? null : authenticate(user);
+    Session.Login login = tls == null ? new Session.Login(user, null) : authenticate(user);
     // Clients that are given no database ask for the one named after the user.
     if (!Set.of("winnow", "postgres").contains(database) && !database.equals(user)) {
       throw new WinnowException(
@@ -82,7 +82,7 @@ final class Startup {
     }
     pipe.admit();
     out.authentication(0, "");
-    return node.open(new Session.Login(user, proof), settings, out::notice);
+    return node.open(login, settings, out::notice);
   }
 
   private void negotiate(@Nullable SslContext granted) {
@@ -152,7 +152,7 @@ final class Startup {
     }
   }
 
-  private Verifier authenticate(String user) {
+  private Session.Login authenticate(String user) {
     if (encryption == null) {
       throw new WinnowException(
           new SqlState("28000"),
@@ -161,11 +161,11 @@ final class Startup {
     }
     X509Certificate certificate =
         (X509Certificate) encryption.engine().getSession().getLocalCertificates()[0];
-    Verifier verifier = node.verifier(user);
-    if (!new Scram(in, out).proves(verifier, certificate)) {
+    Session.Login login = node.challenge(user);
+    if (!new Scram(in, out).proves(Objects.requireNonNull(login.proof()), certificate)) {
       FailedLogins.log("SQL", user, pipe.channel().remoteAddress());
-      throw Roles.wrongPassword(user);
+      throw login.refusal(Roles.wrongPassword(user));
     }
-    return verifier;
+    return login;
   }
 }

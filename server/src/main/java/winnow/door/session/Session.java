@@ -74,8 +74,24 @@ public final class Session implements AutoCloseable {
    *
    * @param proof what the password was checked against. It is null on a node without passwords,
    *     where a name that is no role may do anything.
+   * @param unconfirmed whether the proof may be outdated, since no majority answered. The session
+   *     then has rights only while that is its role's password.
    */
-  public record Login(String user, @Nullable Verifier proof) {}
+  public record Login(String user, @Nullable Verifier proof, boolean unconfirmed) {
+    public Login(String user, @Nullable Verifier proof) {
+      this(user, proof, false);
+    }
+
+    /** The error for a password that does not match the proof. */
+    public WinnowException refusal(WinnowException wrongPassword) {
+      return unconfirmed
+          ? new WinnowException(
+              SqlState.UNAVAILABLE,
+              "this node does not know that password, and reaches no majority to ask for a newer one",
+              "Try another node.")
+          : wrongPassword;
+    }
+  }
 
   Session(
       Sessions node,

@@ -16,7 +16,6 @@ import winnow.base.host.Setting;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
-import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.time.Stamps;
 import winnow.cluster.time.TimeCounter;
 import winnow.door.copy.ClientMemory;
@@ -97,15 +96,18 @@ public final class Sessions {
    * What a user's password is checked against. Without a majority it is the last one this node
    * knew, so that an operator can still log in and look.
    */
-  public Verifier verifier(String user) {
-    LedgerState state =
-        WinnowException.await(
-            ledger
-                .read()
-                .copy()
-                .orTimeout(LOGIN_READ_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionally(noMajority -> ledger.state()));
-    return Roles.verifier(state, user);
+  public Session.Login challenge(String user) {
+    return WinnowException.await(
+        ledger
+            .read()
+            .copy()
+            .orTimeout(LOGIN_READ_MILLIS, TimeUnit.MILLISECONDS)
+            .handle(
+                (state, _) ->
+                    new Session.Login(
+                        user,
+                        Roles.verifier(state == null ? ledger.state() : state, user),
+                        state == null)));
   }
 
   /** Whether a verifier that was checked earlier is still the user's, as far as this node knows. */

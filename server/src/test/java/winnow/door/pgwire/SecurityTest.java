@@ -154,6 +154,24 @@ class SecurityTest {
   }
 
   @Test
+  void aLoginThroughACutOffNodeHoldsOnlyWhileItsPasswordDoes() throws SQLException {
+    run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE admin");
+    var before = node.state();
+    run(admin, "ALTER ROLE r PASSWORD 'new'");
+    node.cutOff = true;
+    node.lagUntilRead(before);
+    try (Connection stale = node.connect("user=r&password=old");
+        Connection sound = node.connect("password=open-sesame")) {
+      refused("57P03", () -> node.connect("user=r&password=new"));
+      node.cutOff = false;
+
+      assertThatThrownBy(() -> run(stale, "CREATE ROLE x PASSWORD 'x' IN ROLE admin"))
+          .isInstanceOf(SQLException.class);
+      run(sound, "CREATE ROLE x");
+    }
+  }
+
+  @Test
   void aDroppedRolesConnectionCannotGetBackIn() throws SQLException {
     run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE reader");
     try (Connection old = node.connect("user=r&password=old")) {
@@ -170,7 +188,7 @@ class SecurityTest {
   @ValueSource(booleans = {true, false})
   void aSessionHasNothingOfItsRolesNamesake(boolean withPassword) throws SQLException {
     run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE admin");
-    var login = new Session.Login("r", withPassword ? node.sessions.verifier("r") : null);
+    var login = new Session.Login("r", withPassword ? node.sessions.challenge("r").proof() : null);
     try (Session old = node.sessions.open(login, Map.of(), _ -> {})) {
       runIn(old, "BEGIN");
       runIn(old, "ALTER ROLE r PASSWORD 'mine'");
@@ -189,7 +207,7 @@ class SecurityTest {
   @Test
   void aPasswordDoesNotOpenARoleThatWasMadeAgainWhileItWasChecked() throws SQLException {
     run(admin, "CREATE ROLE r PASSWORD 'old'");
-    var login = new Session.Login("r", node.sessions.verifier("r"));
+    var login = new Session.Login("r", node.sessions.challenge("r").proof());
     run(admin, "DROP ROLE r", "CREATE ROLE r PASSWORD 'new' IN ROLE admin");
     assertThatThrownBy(() -> node.sessions.open(login, Map.of(), _ -> {}))
         .hasMessageContaining("password authentication failed");

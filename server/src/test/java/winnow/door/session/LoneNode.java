@@ -89,6 +89,9 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   public final AtomicInteger reads = new AtomicInteger();
   public final Sessions sessions;
 
+  /** Makes linearizable reads fail. */
+  public volatile boolean cutOff;
+
   /** The number of writes after which all fail. */
   public volatile int writesAllowed = Integer.MAX_VALUE;
 
@@ -313,6 +316,10 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   @Override
   public CompletableFuture<LedgerState> read() {
     reads.incrementAndGet();
+    if (cutOff) {
+      return CompletableFuture.failedFuture(
+          new WinnowException(SqlState.UNAVAILABLE, "no majority"));
+    }
     lagging = null;
     return CompletableFuture.completedFuture(state());
   }

@@ -214,7 +214,9 @@ public final class Backend implements Caller, AutoCloseable {
 
   private static WinnowException roleIsDropped() {
     return new WinnowException(
-        new SqlState("57P01"), "terminating connection because its role was dropped");
+        new SqlState("57P01"),
+        "terminating connection because its role was dropped",
+        "The same happens if it logged in without a majority, with a password that has been changed.");
   }
 
   void stop(boolean terminate) {

@@ -21,8 +21,10 @@ import winnow.door.session.role.Roles.Role;
  *
  * @param known the role that it has now
  * @param needsNoRole whether it may do anything, as a name that is no role may without passwords
+ * @param onlyWith if not null, the role is its own only while it has this stored verifier
  */
-public record Access(String user, @Nullable Role known, boolean needsNoRole) {
+public record Access(
+    String user, @Nullable Role known, boolean needsNoRole, @Nullable String onlyWith) {
   /** A property that only a {@link #shown} catalog has, if relations or roles are kept from it. */
   static final String PARTIAL = "shown/partly";
 
@@ -50,7 +52,8 @@ public record Access(String user, @Nullable Role known, boolean needsNoRole) {
   Access in(Catalog catalog) {
     Role named = Roles.find(catalog, user);
     boolean same = needsNoRole || (named != null && known != null && named.id() == known.id());
-    return new Access(user, same ? named : null, needsNoRole && named == null);
+    boolean proven = onlyWith == null || onlyWith.equals(Roles.storedVerifier(catalog, user));
+    return new Access(user, same && proven ? named : null, needsNoRole && named == null, onlyWith);
   }
 
   /** Whether listings may tell it of the role with this name. */

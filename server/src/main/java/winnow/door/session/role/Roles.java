@@ -79,8 +79,7 @@ public final class Roles {
 
   /** A user's verifier; for one who cannot log in, a steady decoy that no password matches. */
   public static Verifier verifier(LedgerState state, String user) {
-    StoredRole role = state.catalog().roles().get(user);
-    String text = role == null ? null : role.verifier();
+    String text = storedVerifier(state.catalog(), user);
     Verifier verifier = text == null ? null : Verifier.parse(text);
     if (verifier != null) {
       return verifier;
@@ -88,6 +87,11 @@ public final class Roles {
     byte[] seed = (state.cluster().hashSeed() + user).getBytes(UTF_8);
     byte[] salt = Arrays.copyOf(ScramFunctions.hash(SCRAM_SHA_256, seed), Verifier.SALT_BYTES);
     return new Verifier(Verifier.ITERATIONS, salt, new byte[32], new byte[32]);
+  }
+
+  static @Nullable String storedVerifier(Catalog catalog, String user) {
+    StoredRole role = catalog.roles().get(user);
+    return role == null ? null : role.verifier();
   }
 
   public static boolean hasVerifier(LedgerState state, String user, Verifier verifier) {

@@ -21,7 +21,12 @@ public final class SessionRole {
     }
     seen = state.catalog();
     Role role = Roles.find(seen, login.user());
-    access = new Access(login.user(), role, role == null && proof == null);
+    access =
+        new Access(
+            login.user(),
+            role,
+            role == null && proof == null,
+            login.unconfirmed() ? Roles.storedVerifier(seen, login.user()) : null);
   }
 
   public Access in(Catalog catalog) {
