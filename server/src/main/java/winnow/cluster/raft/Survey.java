@@ -29,6 +29,7 @@ final class Survey {
   private final Set<Integer> awaited = new HashSet<>();
   private final Set<Integer> emptied = new HashSet<>();
   private final Set<Integer> lost = new HashSet<>();
+  private final Set<Integer> outdated = new HashSet<>();
   private long ledTerm = -1;
 
   Survey(int self, LogStatus own) {
@@ -48,6 +49,7 @@ final class Survey {
 
   /** An empty node is at the member's address, and answers for it. */
   void noteEmptied(int member) {
+    outdated.remove(member);
     if (answers.putIfAbsent(member, LogStatus.EMPTY) == null) {
       emptied.add(member);
     }
@@ -55,6 +57,7 @@ final class Survey {
 
   /** On an operator's word. */
   void giveUpOn(int member) {
+    outdated.remove(member);
     if (answers.putIfAbsent(member, LogStatus.EMPTY) == null || emptied.remove(member)) {
       lost.add(member);
     }
@@ -62,6 +65,7 @@ final class Survey {
 
   void add(int member, LogStatus status) {
     answers.put(member, status);
+    outdated.remove(member);
     emptied.remove(member);
     lost.remove(member);
     ask(status.voters().all());
@@ -70,6 +74,15 @@ final class Survey {
   /** The answer may have been that of a process which has since lost the member's vote. */
   void forget(int member) {
     answers.remove(member);
+  }
+
+  /** The member must answer again before all voters count as having answered. */
+  void outdate(int member) {
+    outdated.add(member);
+  }
+
+  boolean isOutdated(int member) {
+    return hasAnswered(member) && outdated.contains(member);
   }
 
   void addLeader(int member, LogStatus status) {
@@ -88,11 +101,12 @@ final class Survey {
     return answers.containsKey(member);
   }
 
-  /** Those who might hold the newest entries, and have not answered. */
+  /** Those who might hold the newest entries, and have not answered, or not lately enough. */
   NavigableSet<Integer> absent() {
     NavigableSet<Integer> absent = new TreeSet<>(awaited);
     absent.addAll(voters().all());
     absent.removeAll(answers.keySet());
+    voters().all().stream().filter(outdated::contains).forEach(absent::add);
     emptied.stream().filter(this::isPartner).forEach(absent::add);
     return absent;
   }

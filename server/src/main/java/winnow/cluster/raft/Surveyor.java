@@ -56,6 +56,13 @@ final class Surveyor {
       Map<Integer, Incarnation> incarnations,
       boolean stored) {}
 
+  /**
+   * A voter that may have forgotten what it did as the leader.
+   *
+   * @param incarnation null if it is gone
+   */
+  private record Lapse(int member, @Nullable Incarnation incarnation) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
   private static final long ASK_MILLIS = 1000;
@@ -73,6 +80,8 @@ final class Surveyor {
   private final Set<String> unheardSeeds = new TreeSet<>();
   private final Set<String> givenUp = new HashSet<>();
   private final Set<Integer> asking = new HashSet<>();
+  private final Set<Lapse> lapses = new HashSet<>();
+  private final Set<Integer> unreachable = new HashSet<>();
   private final Set<String> probing = new HashSet<>();
   private @Nullable Survey survey;
   private boolean closed;
@@ -169,6 +178,7 @@ final class Surveyor {
     survey = begun;
     answeredUnder.clear();
     stored.clear();
+    lapses.clear();
     alone = own.voters().isOnly(roster.self());
     begunAtMillis = host.nowMillis();
     complainAtMillis = begunAtMillis + Absentees.NOTABLE_MILLIS;
@@ -212,6 +222,7 @@ final class Surveyor {
 
   private void ask(Survey polled, int member) {
     if (asking.add(member)) {
+      int lapsesBefore = lapses.size();
       long timeoutMillis = host.patience().millis(ASK_MILLIS);
       // One voter's evidence of newer nodes holds for all, or the rest would go on without it.
       host.network()
@@ -228,15 +239,18 @@ final class Surveyor {
               },
               loop)
           .whenComplete((_, failure) -> roster.evictIfTaken(failure))
-          .whenComplete((claim, _) -> loop.execute(() -> answered(polled, member, claim)));
+          .whenComplete(
+              (claim, _) -> loop.execute(() -> answered(polled, member, claim, lapsesBefore)));
     }
   }
 
-  private void answered(Survey polled, int member, @Nullable LogClaim claim) {
+  private void answered(Survey polled, int member, @Nullable LogClaim claim, int lapsesBefore) {
     asking.remove(member);
     if (claim == null) {
+      unreachable.add(member);
       return;
     }
+    unreachable.remove(member);
     incarnations.learn(claim.known());
     committed = Math.max(committed, claim.committed());
     if (!incarnations.isKnownIn(claim.known())) {
@@ -251,7 +265,24 @@ final class Surveyor {
     } else {
       polled.add(member, claim.status());
     }
+    if (lapses.size() > lapsesBefore) {
+      polled.outdate(member);
+    }
+    if (survey == polled && claim.status().trust() != LogStatus.Trust.CURRENT) {
+      note(polled, new Lapse(member, claim.incarnation()));
+    }
     conclude(polled);
+  }
+
+  /**
+   * Until it ended, that leader could still count an acknowledgement of this voter's forgotten
+   * self, and commit the entry with a voter that had already answered. Only later questions would
+   * show it.
+   */
+  private void note(Survey polled, Lapse lapse) {
+    if (lapses.add(lapse)) {
+      answeredUnder.keySet().stream().filter(id -> id != lapse.member).forEach(polled::outdate);
+    }
   }
 
   /** Whoever is there may know newer members, or have the empty disk that ends a wait. */
@@ -292,8 +323,16 @@ final class Surveyor {
               }
             });
     polled.ask(roster.cluster().voters());
-    roster.replaced().forEach(polled::noteEmptied);
-    silent(polled).stream().filter(id -> givenUp.contains(id.toString())).forEach(polled::giveUpOn);
+    for (int member : roster.replaced()) {
+      note(polled, new Lapse(member, null));
+      polled.noteEmptied(member);
+    }
+    for (int member : silent(polled)) {
+      if (givenUp.contains(Integer.toString(member))) {
+        note(polled, new Lapse(member, null));
+        polled.giveUpOn(member);
+      }
+    }
     if (alone || polled.lostOfPair().isPresent()) {
       polled.await(roster.others());
     } else if (!polled.voters().pair().isEmpty()) {
@@ -353,6 +392,10 @@ final class Surveyor {
     }
     List<Absentee> absent = new ArrayList<>();
     for (int id : hasEnoughLogs(survey) ? survey.absent() : silent(survey)) {
+      if (survey.isOutdated(id) && !unreachable.contains(id)) {
+        // It is only being asked again, so no operator should give it up.
+        continue;
+      }
       Role role = survey.isPartner(id) ? Role.PARTNER : Role.SURVEYED;
       absent.add(Absentee.member(roster.cluster(), id, role));
     }

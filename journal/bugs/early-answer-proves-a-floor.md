@@ -1,0 +1,16 @@
+# An acknowledged row was lost with one restored and one lost voter of five
+
+**Found by** the record tester (a model), by reading the survey.
+
+**How it showed.** An entry reached only the leader and O. O restarted on an older folder, and X told it of a log without the entry. The leader then reached X, and committed with O's earlier acknowledgement.
+With the leader given up and X cut off, O and the other two elected a leader that lacked the row.
+
+**Cause.** "Every voter has answered" took answers of any age. It relied on the leader's own answer to show such an entry, and a leader that is given up, emptied or restored shows nothing.
+
+**Fix.** Each voter that turns out so, or answers as not current, outdates the others' answers, including those under way. They still count for the floor's height and for the other two ways to end a survey.
+Forgetting them instead could go round for ever between two emptied nodes.
+
+**Test.** `EarlyAnswersTest` shows the rule on three voters. It does not stage the loss itself, which only the tester's script does.
+
+**Cost.** A full restart takes one more round of questions, about 100 ms. A voter that answers and then dies before the last one is back is now awaited.
+A leader that is given up while it still runs can commit such an entry later.

@@ -1,0 +1,48 @@
+package winnow.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.cluster.raft.TestCluster.await;
+import static winnow.cluster.raft.TestCluster.version;
+import static winnow.cluster.raft.TestCluster.write;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EarlyAnswersTest {
+  /** The last one may have led, and committed an entry with the early one after its answer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAnswerFromBeforeAVoterWasLostOrRestartedProvesNoFloor(boolean lost, @TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode asker = cluster.node(0);
+      TestNode early = cluster.node(1);
+      TestNode last = cluster.node(2);
+      List<String> ofEarly = List.of(Integer.toString(early.id()));
+      List<String> ofLast = List.of(Integer.toString(last.id()));
+      long version = write(asker, 1);
+      cluster.nodes.forEach(each -> assertThat(version(each)).isEqualTo(version));
+      cluster.nodes.forEach(TestNode::powerOff);
+      asker.start();
+      early.start();
+      await("the early answer", () -> asker.awaited().equals(ofLast));
+      early.powerOff();
+
+      if (lost) {
+        asker.giveUp(ofLast.getFirst());
+      } else {
+        last.start();
+      }
+
+      await("a wait for a new answer", () -> asker.awaited().equals(ofEarly));
+      assertThat(asker.runsRaft()).isFalse();
+      early.start();
+      if (lost) {
+        last.start();
+      }
+      assertThat(version(asker)).isEqualTo(version);
+    }
+  }
+}
