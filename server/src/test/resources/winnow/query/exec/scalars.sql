@@ -70,6 +70,8 @@ SELECT NULL AND false, NULL AND true, NULL OR true, NULL OR false, NOT NULL::boo
   --> bool,bool,bool,bool,bool,bool,bool,bool,bool,bool,bool (f|null|t|null|null|f|t|t|t|t|f)
 SELECT 1 IN (2,NULL), 1 IN (1,NULL), 1 NOT IN (2,3), 1.0 IN (1,2), 1 IN (1.5,2), 2 BETWEEN 1 AND 2.5, 1 = ANY('{1,2}'), 'a' = ANY('{b,NULL}')
   --> bool,bool,bool,bool,bool,bool,bool,bool (null|t|t|t|f|t|t|null)
+SELECT 0::numeric(12,2) IN (1.505,2.505), 0::numeric(12,2) NOT IN (1.505,2.505)
+  --> bool,bool (f|t)
 SELECT coalesce(NULL,1,2.50), nullif(1,1), nullif(1,2::bigint), nullif(1,2.0), nullif('a','b'), greatest(1,2.50,NULL), least('b','a'), CASE WHEN false THEN 1/0 ELSE 2 END, CASE 2 WHEN 1 THEN 'a' WHEN 2 THEN 'b' END, CASE WHEN true THEN 1 ELSE 2.5::real END, coalesce('a'::varchar,'b'::text), coalesce(NULL,'a'::char(3))
   --> numeric,int4,int4,numeric,text,numeric,text,int4,text,float4,varchar,char (1|null|1|1|a|2.50|a|2|b|1|a|a  )
 SELECT CASE WHEN true THEN 1 ELSE true END

@@ -1,5 +1,6 @@
 package winnow.query.exec.function;
 
+import java.util.Arrays;
 import java.util.List;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
@@ -169,7 +170,8 @@ final class Comparisons {
         && members.size() <= FEW_MEMBERS
         && type.form() == Type.Form.LONG
         && !type.kind().isFloat()) {
-      long[] few = Vectors.longs(members.keys(0, members.size()).getFirst());
+      long[] few =
+          Arrays.copyOf(Vectors.longs(members.keys(0, members.size()).getFirst()), members.size());
       return (arguments, _) -> among((LongColumn) Decimals.narrow(arguments[0], type.scale()), few);
     }
     return (arguments, rows) -> {
