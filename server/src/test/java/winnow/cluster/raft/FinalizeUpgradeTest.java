@@ -3,7 +3,10 @@ package winnow.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.TestPorts;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
@@ -12,6 +15,7 @@ import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Release;
 import winnow.cluster.ledger.ReleaseCommand.Announce;
 import winnow.cluster.ledger.ReleaseCommand.FinalizeUpgrade;
+import winnow.cluster.raft.membership.MemberAdmission;
 
 class FinalizeUpgradeTest {
   private static final Release NEXT = new Release("next", Release.OWN.level() + 1);
@@ -57,6 +61,19 @@ class FinalizeUpgradeTest {
     assertThatThrownBy(() -> history.install(image(FROM_OLD_NODE.apply(state.at(20)))))
         .hasMessageContaining("has been upgraded to level " + NEXT.level());
     assertThat(history.index()).isEqualTo(10);
+  }
+
+  @Test
+  void anEmptyNodeOfAnEarlierLevelBecomesNoMember(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(folder, 2)) {
+      var hello =
+          new MemberAdmission.Hello(
+              false, false, 7, TestNode.place(TestPorts.freeAddress(), ""), 0);
+
+      assertThatThrownBy(() -> cluster.node(1).call(cluster.node(0), hello))
+          .hasMessageContaining("has been upgraded to level " + Release.OWN.level());
+      assertThat(cluster.node(0).knownMembers()).isEqualTo(2);
+    }
   }
 
   private static Image image(LedgerState state) {

@@ -18,11 +18,13 @@ import winnow.base.host.Loop;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.OtherCopies;
+import winnow.cluster.ledger.Release;
 import winnow.cluster.raft.Core;
 import winnow.cluster.raft.Refusals;
 
@@ -32,9 +34,14 @@ public final class MemberAdmission {
    * Asks for a member id, or tells where a member now is.
    *
    * @param voting whether it runs Raft, and so may not take back its place without a survey
+   * @param level the highest at which its release can run; 0 from 0.6.0
    */
-  public record Hello(boolean joined, boolean voting, long identity, Member.Place place)
-      implements Request<Welcome> {}
+  public record Hello(boolean joined, boolean voting, long identity, Member.Place place, int level)
+      implements Request<Welcome> {
+    public Hello(boolean joined, boolean voting, long identity, Member.Place place) {
+      this(joined, voting, identity, place, ClusterLevel.highest());
+    }
+  }
 
   /** Asks a member to greet the caller, which knows it at another address than the ledger does. */
   public record Recall(long identity, String callerLink) implements Request<Boolean> {}
@@ -160,6 +167,8 @@ public final class MemberAdmission {
       Host host, Replacer replacer, Roster roster, Core core, Hello hello) {
     Optional<Member> known = find(roster, hello);
     if (!hello.joined() && known.isEmpty()) {
+      new Release("of the new node", Math.max(hello.level(), ClusterLevel.FIRST))
+          .requireFitFor(ClusterLevel.current());
       return admit(replacer, roster, core, hello);
     }
     if (known.isEmpty()) {
