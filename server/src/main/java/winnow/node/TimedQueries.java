@@ -12,6 +12,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.RunningReads;
 import winnow.query.engine.QueryEngine;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.schedule.Priority;
@@ -46,6 +47,11 @@ record TimedQueries(QueryEngine engine, Timer timer) implements QueryEngine {
     long start = System.nanoTime();
     Batches rows = engine.execute(query, arguments, context);
     return query.tables().isEmpty() ? rows : new Timed(rows, timer, System.nanoTime() - start);
+  }
+
+  @Override
+  public RunningReads runningReads() {
+    return engine.runningReads();
   }
 
   @Override

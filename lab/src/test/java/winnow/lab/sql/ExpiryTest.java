@@ -177,7 +177,7 @@ class ExpiryTest {
 
   @Test
   void aHalfReadCursorEndsWholeOrWithARefusal() throws Exception {
-    start("extent.rows=20000", "expiry.graceMillis=0");
+    start("extent.rows=20000", "expiry.graceMillis=0", "expiry.holdMillis=1500");
     execute(db, "CREATE TABLE t (id bigint PRIMARY KEY, note text)");
     for (int from = 0; from < 400_000; from += 20_000) {
       execute(

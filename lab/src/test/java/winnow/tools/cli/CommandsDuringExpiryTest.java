@@ -2,19 +2,22 @@ package winnow.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
 
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 import winnow.tools.files.BackupCrew;
@@ -33,9 +36,13 @@ class CommandsDuringExpiryTest {
   private long floor;
   private long watermark;
 
-  @BeforeEach
-  void fill() throws Exception {
-    node = EmbeddedNode.start(dir.resolve("node"), "extent.rows=100", "expiry.graceMillis=0");
+  private void fill(Duration mostHold) throws Exception {
+    node =
+        EmbeddedNode.start(
+            dir.resolve("node"),
+            "extent.rows=100",
+            "expiry.graceMillis=0",
+            "expiry.holdMillis=" + mostHold.toMillis());
     db = node.connect(0);
     execute(db, "CREATE TABLE t (id int, v int, PRIMARY KEY (id, v)) WITH (version_column = v)");
     execute(db, "INSERT INTO t SELECT g, 1 FROM generate_series(1, 100) g");
@@ -52,6 +59,7 @@ class CommandsDuringExpiryTest {
 
   @Test
   void anAuditGoesOnFromTheNewFloor() throws Exception {
+    fill(Duration.ofDays(1));
     Meddling expiry = expiryAfter("per_key");
     try (Connection auditor = expiry.with(node.connect(0))) {
       assertThat(new VerifySlice("t", List.of("id", "v"), 0, 1000).audit(auditor, watermark))
@@ -62,6 +70,7 @@ class CommandsDuringExpiryTest {
 
   @Test
   void anExportBeginsAgainUnlessItsWatermarkWasGiven() throws Exception {
+    fill(Duration.ofMillis(1500));
     Meddling expiry = expiryAfter("as_of = " + watermark);
     try (BackupCrew crew =
         new BackupCrew(() -> expiry.with(node.connect(0)), _ -> expiry.with(node.connect(0)), 1)) {
@@ -77,22 +86,55 @@ class CommandsDuringExpiryTest {
 
   @Test
   void anExportOutlastsTheStepsOfARetention() throws Exception {
-    Meddling steps = Meddling.eachTime("as_of = \\d+", this::freeAllButANewRow);
+    fill(Duration.ofDays(1));
+    Meddling steps = Meddling.eachTime("as_of = \\d+", this::expireAllButANewRow);
     try (BackupCrew crew =
         new BackupCrew(() -> steps.with(node.connect(0)), _ -> steps.with(node.connect(0)), 1)) {
-      KnownBug.shows(
-          "have expired since", () -> Export.run(crew, "t", dir.resolve("t.csv"), null, _ -> {}));
+      assertThat(Export.run(crew, "t", dir.resolve("t.csv"), null, _ -> {}))
+          .isEqualTo(new Export.Done(150, watermark));
+    }
+    assertThat(steps.hasActed()).isTrue();
+    awaitFreed("t");
+  }
+
+  @Test
+  void aQueryKeepsItsRowsUntilItEnds() throws Exception {
+    fill(Duration.ofDays(1));
+    try (Connection reader = node.connect(0)) {
+      execute(reader, "BEGIN; DECLARE c CURSOR FOR SELECT id FROM t");
+      assertThat(rows(reader, "FETCH 1 FROM c")).hasSize(1);
+      expireAllButANewRow();
+
+      assertThat(floorOf("t").freed()).isZero();
+      assertThat(rows(reader, "FETCH ALL FROM c")).hasSize(149);
+      execute(db, "BEGIN; DECLARE later CURSOR FOR SELECT id FROM t; FETCH 1 FROM later");
+      awaitFreed("t");
     }
   }
 
-  private void freeAllButANewRow() throws SQLException {
+  /** Returns once the leader has freed the rows of a table that expired later. */
+  private void expireAllButANewRow() throws SQLException {
+    execute(db, "CREATE TABLE IF NOT EXISTS unread (id int PRIMARY KEY)");
+    execute(db, "INSERT INTO unread SELECT generate_series(1, 100)");
     long next = number(db, "SELECT watermark()");
     execute(db, "INSERT INTO t VALUES (%d, 1)".formatted(next));
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + next);
-    while (node.ledger().state().catalog().objects().lifetimes().values().stream()
-        .noneMatch(lifetime -> lifetime.floor().freed() == next)) {
-      Pause.millis(100);
-    }
+    execute(db, "ALTER TABLE unread EXPIRE BEFORE " + next);
+    awaitFreed("unread");
+  }
+
+  private void awaitFreed(String table) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> floorOf(table), its -> its.seq() > 0 && its.freed() == its.seq());
+  }
+
+  private RowFloor floorOf(String table) {
+    return node.ledger().state().catalog().floorOf(idOf(table));
+  }
+
+  private long idOf(String table) {
+    return Objects.requireNonNull(node.ledger().state().catalog().tables().get(table)).id();
   }
 
   private Meddling expiryAfter(String statement) {

@@ -20,6 +20,7 @@ public enum Setting {
   EXEC_MEMORY_BYTES("exec.memoryBytes"),
   EXEC_SPILL_BYTES("exec.spillBytes"),
   EXPIRY_GRACE_MILLIS("expiry.graceMillis", 20_000),
+  EXPIRY_HOLD_MILLIS("expiry.holdMillis", 86_400_000),
   EXTENT_AGE_MILLIS("extent.ageMillis", 3_600_000),
   EXTENT_BYTES("extent.bytes", 256 << 20),
   EXTENT_IDLE_MILLIS("extent.idleMillis", 2000),

@@ -23,6 +23,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.RunningReads;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.door.copy.Target;
 import winnow.door.session.backend.Backend;
@@ -63,6 +64,7 @@ public final class Session implements AutoCloseable {
   private final Variables variables;
   private final Portals portals;
   private final PreparedStatements preparedStatements;
+  private RunningReads.@Nullable Hold exportHold;
   private final Cancellation cancellation;
   private final Transaction transaction;
   private List<Premise> mandate = List.of();
@@ -292,6 +294,15 @@ public final class Session implements AutoCloseable {
     node.backends().locks().releaseAll(id);
     portals.closeAll();
     preparedStatements.clear();
+    holdForExport(null);
+  }
+
+  /** Keeps an export's rows between its statements, instead of those of the one before. */
+  public void holdForExport(RunningReads.@Nullable Hold hold) {
+    if (exportHold != null) {
+      exportHold.close();
+    }
+    exportHold = hold;
   }
 
   /** From now on it stores nothing unless this holds. */

@@ -27,6 +27,7 @@ import winnow.base.row.Type;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.RunningReads;
 import winnow.cluster.time.Stamps;
 import winnow.door.session.Prepared;
 import winnow.query.engine.kept.ViewLayouts;
@@ -67,6 +68,7 @@ public final class Queries implements QueryEngine {
       Ledger ledger,
       Workspace workspace,
       Reads reads,
+      RunningReads running,
       KeyLookup keys,
       Shuffling shuffling,
       AggregateCache aggregates,
@@ -157,6 +159,7 @@ public final class Queries implements QueryEngine {
             ledger,
             workspace,
             reads,
+            new RunningReads(),
             keys,
             new Shuffling(host, exchanges),
             new AggregateCache(host, ledger.self(), cacheBytes),
@@ -173,6 +176,7 @@ public final class Queries implements QueryEngine {
                 .collect(
                     Collectors.toMap(
                         table -> table.schema() + "." + table.name(), table -> table)));
+    shared.running().serve(host.network());
     GroupServer.start(host, shared);
     return new Queries(shared, exchanges, ledger, PlanCaches.bytesForPlans(host));
   }
@@ -195,6 +199,11 @@ public final class Queries implements QueryEngine {
   /** Whether this node is scanning or shuffling rows for a query of any node. */
   public boolean isWorking() {
     return shared.reads().isScanning() || exchanges.hasJobs();
+  }
+
+  @Override
+  public RunningReads runningReads() {
+    return shared.running();
   }
 
   @Override

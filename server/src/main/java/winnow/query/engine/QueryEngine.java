@@ -18,6 +18,7 @@ import winnow.base.row.Field;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.RunningReads;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.schedule.Priority;
 
@@ -238,6 +239,9 @@ public interface QueryEngine {
   static long unreadBytes(Host host) {
     return host.settings().getLong(Setting.CLIENT_UNREAD_BYTES, HeapShare.QUERIES.of(host) / 2) / 2;
   }
+
+  /** Each query is among these from its first pull until it is closed. */
+  RunningReads runningReads();
 
   /** An empty share of the queries' memory, which the caller closes. */
   Reservation reserve();

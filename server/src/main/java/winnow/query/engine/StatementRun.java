@@ -10,6 +10,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.RunningReads;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Ticket;
 import winnow.query.exec.vector.Vectors;
@@ -43,7 +44,7 @@ final class StatementRun implements Batches {
   private QueryEngine.Context context;
   private EqualQueries.@Nullable Run joined;
   private Batches rows = Batches.of(List.of());
-  private boolean started;
+  private RunningReads.@Nullable Hold hold;
   private boolean closed;
 
   StatementRun(
@@ -71,8 +72,8 @@ final class StatementRun implements Batches {
   }
 
   private @Nullable Batch pull() {
-    if (!started) {
-      started = true;
+    if (hold == null) {
+      hold = shared.running().hold(compiled.tables(), context.watermark());
       return mayShare() ? firstShared() : firstOwn();
     }
     if (!ahead.isEmpty()) {
@@ -229,6 +230,7 @@ final class StatementRun implements Batches {
     if (!closed) {
       closed = true;
       try (ticket;
+          RunningReads.Hold _ = hold;
           Batches _ = rows) {
         ahead.clear();
         leave();

@@ -1,6 +1,5 @@
 package winnow.rows.repair;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,18 +25,25 @@ import winnow.cluster.ledger.catalog.TableLifetime;
 /**
  * Has the leader free expired rows a while after the floor has passed them, so that queries and
  * blocks which began just before can finish. The wait only spares them a refusal. A {@link RowHold}
- * lengthens it.
+ * lengthens it, and so does a running read that needs the rows.
  */
 final class ExpiryGrace {
-  /** So that a backup that hangs cannot fill the disks. */
-  private static final long MOST_HOLD_MILLIS = Duration.ofDays(1).toMillis();
+  private static final long ASK_AGAIN_MILLIS = 5_000;
+
+  /** When a move of a floor was first seen, and the first watermark at which it holds. */
+  private record Move(long seenMillis, long since) {}
 
   private final Host host;
   private final Ledger ledger;
   private final long graceMillis;
 
-  /** When each move of a floor that is not freed yet was first seen. Later moves come later. */
-  private Map<LifetimeCommand.Free, Long> seenMillis = Map.of();
+  /** So that a backup or a reader that hangs cannot fill the disks. */
+  private final long mostHoldMillis;
+
+  private final ReaderPoll readers;
+
+  /** The moves of floors that are not freed yet. Later moves come later. */
+  private Map<LifetimeCommand.Free, Move> moves = Map.of();
 
   private final Map<LifetimeCommand.Free, Long> heldMillis = new HashMap<>();
   private @Nullable RowHold seenHold;
@@ -48,25 +54,38 @@ final class ExpiryGrace {
     this.host = host;
     this.ledger = ledger;
     this.graceMillis = host.settings().getLong(Setting.EXPIRY_GRACE_MILLIS);
+    this.mostHoldMillis = host.settings().getLong(Setting.EXPIRY_HOLD_MILLIS);
+    this.readers = new ReaderPoll(host);
   }
 
   void advance(LedgerState state) {
     noteMoves(state.catalog().objects().lifetimes());
     noteHold(RowHold.in(state.catalog()));
-    if (seenMillis.isEmpty() || !ledger.leads() || !proposed.isDone()) {
+    if (moves.isEmpty() || !ledger.leads() || !proposed.isDone()) {
       return;
     }
     Map<Long, Command> byTable = new TreeMap<>();
     Set<Long> open = new TreeSet<>();
-    seenMillis.forEach(
-        (free, millis) -> {
-          long from = Math.min(heldMillis.getOrDefault(free, millis), millis + MOST_HOLD_MILLIS);
-          if (host.nowMillis() - from >= graceMillis) {
-            List<Extent> awaited = free.awaited(state);
-            awaited.stream().filter(log -> !log.closed()).forEach(log -> open.add(log.id()));
-            if (awaited.isEmpty()) {
-              byTable.put(free.table(), free);
-            }
+    readers.collect(state.cluster());
+    long now = host.nowMillis();
+    moves.forEach(
+        (free, move) -> {
+          long held = heldMillis.getOrDefault(free, move.seenMillis) - move.seenMillis;
+          long lateMillis = now - move.seenMillis - Math.min(held, mostHoldMillis) - graceMillis;
+          if (lateMillis < 0) {
+            return;
+          }
+          boolean mayHold = now - move.seenMillis - graceMillis < mostHoldMillis;
+          if (mayHold && readers.isReadBelow(free.table(), move.since)) {
+            readers.askUnlessSince(state.cluster(), now - Math.min(lateMillis, ASK_AGAIN_MILLIS));
+            return;
+          }
+          List<Extent> awaited = free.awaited(state);
+          awaited.stream().filter(log -> !log.closed()).forEach(log -> open.add(log.id()));
+          if (mayHold && !readers.hasHeardSince(now - lateMillis)) {
+            readers.askUnlessSince(state.cluster(), now - lateMillis);
+          } else if (awaited.isEmpty()) {
+            byTable.put(free.table(), free);
           }
         });
     proposed =
@@ -88,7 +107,7 @@ final class ExpiryGrace {
           });
     }
     seenHold = hold;
-    heldMillis.keySet().retainAll(seenMillis.keySet());
+    heldMillis.keySet().retainAll(moves.keySet());
   }
 
   @SuppressWarnings("ReferenceEquality") // The ledger never changes a map in place.
@@ -97,16 +116,19 @@ final class ExpiryGrace {
       return;
     }
     seen = now;
-    Map<LifetimeCommand.Free, Long> moves = new LinkedHashMap<>();
+    Map<LifetimeCommand.Free, Move> unfreed = new LinkedHashMap<>();
     now.forEach(
         (table, lifetime) -> {
           for (RowFloor.Step step : lifetime.floor().steps()) {
             if (step.seq() > lifetime.floor().freed()) {
               var free = new LifetimeCommand.Free(table, step.seq());
-              moves.put(free, seenMillis.getOrDefault(free, host.nowMillis()));
+              Move known = moves.get(free);
+              unfreed.put(
+                  free,
+                  new Move(known == null ? host.nowMillis() : known.seenMillis, step.since()));
             }
           }
         });
-    seenMillis = moves;
+    moves = unfreed;
   }
 }

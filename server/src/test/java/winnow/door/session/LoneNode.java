@@ -43,6 +43,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.Replica;
+import winnow.cluster.ledger.RunningReads;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
@@ -291,6 +292,11 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
             .filter(w -> sql.equals("TABLE " + w.table().name()))
             .map(Write::rows)
             .toList());
+  }
+
+  @Override
+  public RunningReads runningReads() {
+    return new RunningReads();
   }
 
   @Override

@@ -157,7 +157,9 @@ public final class Procedures {
   private Batch exportWatermark(String query) {
     Set<Long> tables = tablesOf(session.transaction().catchUp().catalog(), query);
     LedgerState state = new CutPoint(node.ledger()).betweenTransactionsOf(tables::contains);
-    return Batch.of(LongColumn.of(state.order().numbered()));
+    long watermark = state.order().numbered();
+    session.holdForExport(node.engine().runningReads().hold(tables, watermark));
+    return Batch.of(LongColumn.of(watermark));
   }
 
   private Set<Long> tablesOf(Catalog catalog, String query) {

@@ -1,0 +1,60 @@
+package winnow.rows.repair;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import winnow.base.host.Host;
+import winnow.base.wire.ClusterLevel;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.RunningReads;
+
+/** What the leader has heard of all nodes' {@link RunningReads}. For one loop. */
+final class ReaderPoll {
+  private static final long ANSWER_MILLIS = 5_000;
+
+  private final Host host;
+  private final Map<Integer, CompletableFuture<RunningReads.Oldest>> asked = new TreeMap<>();
+
+  /** A node's last answer stands while it is up, so that one lost message ends no hold. */
+  private final Map<Integer, RunningReads.Oldest> answers = new TreeMap<>();
+
+  private long askedMillis = Long.MIN_VALUE;
+  private long heardAsOfMillis = Long.MIN_VALUE;
+
+  ReaderPoll(Host host) {
+    this.host = host;
+  }
+
+  /** Asks all nodes that are up, unless they are being asked or have been since this time. */
+  void askUnlessSince(Cluster cluster, long millis) {
+    if (asked.isEmpty() && !hasHeardSince(millis)) {
+      askedMillis = host.nowMillis();
+      for (int node : cluster.members().keySet()) {
+        if (cluster.isUp(node)) {
+          asked.put(node, host.network().call(node, new RunningReads.AskOldest(), ANSWER_MILLIS));
+        }
+      }
+    }
+  }
+
+  /** Takes the answers, once each call has ended. */
+  void collect(Cluster cluster) {
+    if (asked.values().stream().allMatch(CompletableFuture::isDone)) {
+      asked.values().removeIf(CompletableFuture::isCompletedExceptionally);
+      asked.forEach((node, answer) -> answers.put(node, answer.resultNow()));
+      asked.clear();
+      answers.keySet().removeIf(node -> !cluster.isUp(node));
+      heardAsOfMillis = askedMillis;
+    }
+  }
+
+  /** Always true while the cluster may have nodes of 0.6.0, which cannot be asked. */
+  boolean hasHeardSince(long millis) {
+    return ClusterLevel.current() <= ClusterLevel.FIRST || heardAsOfMillis >= millis;
+  }
+
+  boolean isReadBelow(long table, long watermark) {
+    return answers.values().stream()
+        .anyMatch(oldest -> oldest.watermarks().getOrDefault(table, Long.MAX_VALUE) < watermark);
+  }
+}
