@@ -16,7 +16,6 @@ as did two set-returning calls in one select list, if one unnests a real array.
 - `unnest` of a real array is refused before another set-returning call, or after one over another array. The first call sets the number of rows, so sharing them would cut a longer array.
 - The stand-ins do share them, and are cut, as a developer (a model) found here: `SELECT unnest(confkey), unnest(conkey)` gives no rows for a primary key.
 - `array_remove` of a real array is refused. The stand-ins' version replaces text, which is not right for every array.
-- Seen once by the tester, and without a test: asyncpg fails on `array_agg` of numbers or booleans beside the catalog, as it does elsewhere. Its type look-up calls `set_config` beside another column.
 
 **Tests.** In `ArrayRowsTest`: `theCatalogsArraysAreJoinedByElement`, `anArrayOfIntegersIsNarrowedIfItsElementsFit` and `elementsFollowTheSubscriptsOfTheirOwnArray`.
 `someUsesOfArraysBesideTheCatalogAreRefused` and `theFirstOfTheCatalogsArraysInASelectListCutsTheOthers` are expected to fail.

@@ -84,7 +84,8 @@ final class ExtendedQuery {
     int[] oids = Arrays.copyOf(given, Math.max(given.length, types.size()));
     for (int i = 0; i < oids.length; i++) {
       if (Oids.declared(oids[i]) == null) {
-        oids[i] = (i < types.size() ? types.get(i) : Type.TEXT).kind().oid();
+        Type type = i < types.size() ? types.get(i) : Type.TEXT;
+ oids[i] = prepared.arrayOids().getOrDefault(i, type.kind().oid());
       }
     }
     List<Field> fields = prepared.fields();

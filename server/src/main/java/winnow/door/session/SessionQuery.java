@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import com.google.common.collect.Maps;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,6 +91,11 @@ public final class SessionQuery {
 
   List<Type> parameters() {
     return plan.parameters();
+  }
+
+  /** See {@link Prepared}. */
+  Map<Integer, Integer> arrayOids() {
+    return Maps.transformValues(plan.arrayParameters(), Type::oid);
   }
 
   /** Known once it has run to fill keys. */

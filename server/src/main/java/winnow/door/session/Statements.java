@@ -34,10 +34,12 @@ public final class Statements {
           new SessionCalls(node, session, node.backends().locks()).prepare(select, declared);
       case Statement.Lock lock -> done(lock, () -> lock(lock));
       case Statement.Query select -> {
-        SessionQuery query = new SessionQuery(node, session, select.sql(), declared);
+        AsyncpgQuery known = AsyncpgQuery.of(select.sql());
+        SessionQuery query = new SessionQuery(node, session, known == null ? select.sql() : known.restated(), declared);
         yield new Prepared(
             statement,
             query.parameters(),
+known == null ? query.arrayOids() : known.arrayOids(),
             query.fields(),
             arguments -> new Result.Rows("SELECT", query.fields(), query.start(arguments)));
       }
@@ -83,6 +85,7 @@ public final class Statements {
     return new Prepared(
         declare,
         query.parameters(),
+query.arrayOids(),
         null,
         arguments -> {
           if (!declare.hold()) {

@@ -73,6 +73,7 @@ final class Writes {
     return new Prepared(
         insert,
         query.parameters(),
+query.arrayOids(),
         null,
         arguments -> {
           session.requireFeed(insert.table());

@@ -102,6 +102,7 @@ public final class Queries implements QueryEngine {
   private record Statement(
       Text text,
       List<Type> parameters,
+      Map<Integer, Type> arrayParameters,
       Set<Integer> exactParameters,
       Map<Integer, Integer> bareParameters,
       List<Field> fields,
@@ -255,7 +256,8 @@ public final class Queries implements QueryEngine {
         new Statement(
             text,
             planned.parameters(),
-            planned.exactParameters(),
+            planned.arrayParameters(),
+planned.exactParameters(),
             planned.bareParameters(),
             planned.fields().stream().map(fields::intern).toList(),
             !planned.relations().isEmpty()

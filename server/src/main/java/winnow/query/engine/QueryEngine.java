@@ -38,6 +38,11 @@ public interface QueryEngine {
     /** The types of $1, $2 and so on. */
     List<Type> parameters();
 
+    /** By their indexes, the array types as which it reads undeclared parameters of text. */
+    default Map<Integer, Type> arrayParameters() {
+      return Map.of();
+    }
+
     /** The indexes of the parameters that reach a key, and so must be read exactly. */
     default Set<Integer> exactParameters() {
       return Set.of();

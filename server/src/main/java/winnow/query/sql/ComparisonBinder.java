@@ -193,6 +193,8 @@ record ComparisonBinder(TermBinder terms) {
       text = new Introspection(terms).asArray(name, text, casts.getFirst().kind());
     }
     BindingContext statement = terms.block().statement();
+    Type wanted = casts.isEmpty() ? Typing.typed(sought).type() : casts.getFirst();
+    statement.parameters().noteArray(text, wanted.kind());
     Type own = text.type().element();
     boolean becomesList =
         operator.equals("=")

@@ -118,9 +118,13 @@ record Introspection(TermBinder terms) {
     }
     List<Integer> digits = cast.type().modifiers();
     Kind element = cast.type().array() && digits.isEmpty() ? Types.kind(target) : null;
-    Expr array = element == null ? null : ArrayCasts.lossless(terms.bind(operand), element);
-    if (array != null) {
-      return array;
+    if (element != null) {
+      Expr value = terms.bind(operand);
+      terms.block().statement().parameters().noteArray(value, element);
+      Expr array = ArrayCasts.lossless(value, element);
+      if (array != null) {
+        return array;
+      }
     }
     if (target.startsWith("timestamp") && digits.size() == 1 && !cast.type().array()) {
       return apply(

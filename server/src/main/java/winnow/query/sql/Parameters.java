@@ -1,5 +1,8 @@
 package winnow.query.sql;
 
+import java.util.Map;
+import java.util.HashMap;
+import winnow.base.row.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +14,7 @@ import winnow.query.sql.rel.Exprs;
 /** The types of $1, $2 and so on. An undeclared one takes the type that its first use asks for. */
 final class Parameters {
   private final List<@Nullable Type> types;
+  private final Map<Integer, Type> arrays = new HashMap<>();
   private boolean inferred;
 
   Parameters(List<@Nullable Type> declared) {
@@ -46,6 +50,17 @@ final class Parameters {
     } else if (levels > 0 && !Exprs.isCall(expr, "is null") && !Exprs.isCall(expr, "is not null")) {
       expr.operands().forEach(operand -> learn(operand, levels - 1));
     }
+  }
+
+  /** Notes that a value is read as an array, in case it is a parameter that has no type yet. */
+  void noteArray(Expr value, Kind element) {
+    if (value instanceof Expr.UntypedParameter parameter) {
+      arrays.putIfAbsent(parameter.index(), Type.arrayOf(element));
+    }
+  }
+
+  Map<Integer, Type> arrays() {
+    return Map.copyOf(arrays);
   }
 
   boolean wereInferred() {

@@ -12,6 +12,7 @@ import winnow.query.plan.Plan;
  *
  * @param fields the columns that the client gets: under EXPLAIN, one of text
  * @param parameters the types of $1, $2 and so on
+ * @param arrayParameters by their indexes, the array types as which undeclared texts are read
  * @param exactParameters the indexes of those that reach a key
  * @param bareParameters the indexes of those that are outputs before anything gives them a type, by
  *     their places
@@ -24,6 +25,7 @@ public record Planned(
     Plan plan,
     List<Field> fields,
     List<Type> parameters,
+    Map<Integer, Type> arrayParameters,
     Set<Integer> exactParameters,
     Map<Integer, Integer> bareParameters,
     Explain explain,

@@ -59,6 +59,7 @@ public final class Planner {
     QuerySyntax query = new QueryParser(in).statement();
     BindingContext statement = new BindingContext(schemas, declared, forOutsider);
     Bound bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
+    Map<Integer, Type> arrays = statement.parameters().arrays();
     Map<Integer, Integer> bare = Map.of();
     if (statement.parameters().wereInferred()) {
       bare =
@@ -83,6 +84,7 @@ public final class Planner {
         exact.apply(plan, keys),
         explain == Explain.NONE ? List.copyOf(fields) : EXPLAIN_FIELDS,
         statement.parameters().types(),
+        arrays,
         exact.parameters(),
         bare,
         explain,
