@@ -68,7 +68,8 @@ class ArrayParameterTest {
 
   @Test
   void asyncpgsLookUpOfAnArrayTypeIsAnswered() throws SQLException {
-    String jit = "\n SELECT\n current_setting('jit') AS cur,\n set_config('jit', 'off', false) AS new\n";
+    String jit =
+        "\n SELECT\n current_setting('jit') AS cur,\n set_config('jit', 'off', false) AS new\n";
     assertThat(Sql.rows(db, jit)).singleElement().asString().startsWith("off");
     try (PreparedStatement query =
         db.prepareStatement(

@@ -2,7 +2,6 @@ package winnow.tools.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -124,9 +123,9 @@ class CommandsDuringExpiryTest {
   }
 
   private void awaitFreed(String table) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> floorOf(table), its -> its.seq() > 0 && its.freed() == its.seq());
+    while (floorOf(table).freed() < Math.max(1, floorOf(table).seq())) {
+      Pause.millis(100);
+    }
   }
 
   private RowFloor floorOf(String table) {

@@ -85,7 +85,7 @@ final class ExtendedQuery {
     for (int i = 0; i < oids.length; i++) {
       if (Oids.declared(oids[i]) == null) {
         Type type = i < types.size() ? types.get(i) : Type.TEXT;
- oids[i] = prepared.arrayOids().getOrDefault(i, type.kind().oid());
+        oids[i] = prepared.arrayOids().getOrDefault(i, type.kind().oid());
       }
     }
     List<Field> fields = prepared.fields();

@@ -1,7 +1,7 @@
 package winnow.door.session;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -21,7 +21,11 @@ public record Prepared(
     Map<Integer, Integer> arrayOids,
     @Nullable List<Field> fields,
     Function<List<Argument>, Result> start) {
-  public Prepared(Statement statement, List<Type> parameters, @Nullable List<Field> fields, Function<List<Argument>, Result> start) {
+  public Prepared(
+      Statement statement,
+      List<Type> parameters,
+      @Nullable List<Field> fields,
+      Function<List<Argument>, Result> start) {
     this(statement, parameters, Map.of(), fields, start);
   }
 }

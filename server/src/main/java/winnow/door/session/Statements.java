@@ -35,11 +35,13 @@ public final class Statements {
       case Statement.Lock lock -> done(lock, () -> lock(lock));
       case Statement.Query select -> {
         AsyncpgQuery known = AsyncpgQuery.of(select.sql());
-        SessionQuery query = new SessionQuery(node, session, known == null ? select.sql() : known.restated(), declared);
+        SessionQuery query =
+            new SessionQuery(
+                node, session, known == null ? select.sql() : known.restated(), declared);
         yield new Prepared(
             statement,
             query.parameters(),
-known == null ? query.arrayOids() : known.arrayOids(),
+            known == null ? query.arrayOids() : known.arrayOids(),
             query.fields(),
             arguments -> new Result.Rows("SELECT", query.fields(), query.start(arguments)));
       }
@@ -85,7 +87,7 @@ known == null ? query.arrayOids() : known.arrayOids(),
     return new Prepared(
         declare,
         query.parameters(),
-query.arrayOids(),
+        query.arrayOids(),
         null,
         arguments -> {
           if (!declare.hold()) {

@@ -73,7 +73,7 @@ final class Writes {
     return new Prepared(
         insert,
         query.parameters(),
-query.arrayOids(),
+        query.arrayOids(),
         null,
         arguments -> {
           session.requireFeed(insert.table());

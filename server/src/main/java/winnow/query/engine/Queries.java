@@ -257,7 +257,7 @@ public final class Queries implements QueryEngine {
             text,
             planned.parameters(),
             planned.arrayParameters(),
-planned.exactParameters(),
+            planned.exactParameters(),
             planned.bareParameters(),
             planned.fields().stream().map(fields::intern).toList(),
             !planned.relations().isEmpty()

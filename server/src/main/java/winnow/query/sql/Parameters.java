@@ -1,11 +1,11 @@
 package winnow.query.sql;
 
-import java.util.Map;
-import java.util.HashMap;
-import winnow.base.row.Kind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;

@@ -28,7 +28,8 @@ import winnow.cluster.ledger.catalog.TableLifetime;
  * lengthens it, and so does a running read that needs the rows.
  */
 final class ExpiryGrace {
-  private static final long ASK_AGAIN_MILLIS = 5_000;
+  /** Readers are asked again after a tenth of the time that they have been waited for, or this. */
+  private static final long ASK_AGAIN_MILLIS = 10_000;
 
   /** When a move of a floor was first seen, and the first watermark at which it holds. */
   private record Move(long seenMillis, long since) {}
@@ -61,32 +62,31 @@ final class ExpiryGrace {
   void advance(LedgerState state) {
     noteMoves(state.catalog().objects().lifetimes());
     noteHold(RowHold.in(state.catalog()));
+    readers.collect(state.cluster());
     if (moves.isEmpty() || !ledger.leads() || !proposed.isDone()) {
       return;
     }
     Map<Long, Command> byTable = new TreeMap<>();
     Set<Long> open = new TreeSet<>();
-    readers.collect(state.cluster());
     long now = host.nowMillis();
     moves.forEach(
         (free, move) -> {
           long held = heldMillis.getOrDefault(free, move.seenMillis) - move.seenMillis;
-          long lateMillis = now - move.seenMillis - Math.min(held, mostHoldMillis) - graceMillis;
-          if (lateMillis < 0) {
+          long lateMillis = now - move.seenMillis - graceMillis;
+          if (lateMillis < Math.min(held, mostHoldMillis)) {
             return;
           }
-          boolean mayHold = now - move.seenMillis - graceMillis < mostHoldMillis;
-          if (mayHold && readers.isReadBelow(free.table(), move.since)) {
-            readers.askUnlessSince(state.cluster(), now - Math.min(lateMillis, ASK_AGAIN_MILLIS));
-            return;
+          boolean mayHold = lateMillis < mostHoldMillis;
+          if (!mayHold || !readers.isReadBelow(free.table(), move.since)) {
+            List<Extent> awaited = free.awaited(state);
+            awaited.stream().filter(log -> !log.closed()).forEach(log -> open.add(log.id()));
+            if (awaited.isEmpty() && (!mayHold || readers.hasJustHeard(move.seenMillis))) {
+              byTable.put(free.table(), free);
+              return;
+            }
           }
-          List<Extent> awaited = free.awaited(state);
-          awaited.stream().filter(log -> !log.closed()).forEach(log -> open.add(log.id()));
-          if (mayHold && !readers.hasHeardSince(now - lateMillis)) {
-            readers.askUnlessSince(state.cluster(), now - lateMillis);
-          } else if (awaited.isEmpty()) {
-            byTable.put(free.table(), free);
-          }
+          readers.askUnlessSince(
+              state.cluster(), now - Math.min(lateMillis / 10, ASK_AGAIN_MILLIS));
         });
     proposed =
         CompletableFuture.allOf(

@@ -19,7 +19,7 @@ final class ReaderPoll {
   private final Map<Integer, RunningReads.Oldest> answers = new TreeMap<>();
 
   private long askedMillis = Long.MIN_VALUE;
-  private long heardAsOfMillis = Long.MIN_VALUE;
+  private boolean justHeard;
 
   ReaderPoll(Host host) {
     this.host = host;
@@ -27,7 +27,7 @@ final class ReaderPoll {
 
   /** Asks all nodes that are up, unless they are being asked or have been since this time. */
   void askUnlessSince(Cluster cluster, long millis) {
-    if (asked.isEmpty() && !hasHeardSince(millis)) {
+    if (canAsk() && asked.isEmpty() && askedMillis < millis) {
       askedMillis = host.nowMillis();
       for (int node : cluster.members().keySet()) {
         if (cluster.isUp(node)) {
@@ -39,18 +39,25 @@ final class ReaderPoll {
 
   /** Takes the answers, once each call has ended. */
   void collect(Cluster cluster) {
-    if (asked.values().stream().allMatch(CompletableFuture::isDone)) {
+    justHeard = !asked.isEmpty() && asked.values().stream().allMatch(CompletableFuture::isDone);
+    if (justHeard) {
       asked.values().removeIf(CompletableFuture::isCompletedExceptionally);
       asked.forEach((node, answer) -> answers.put(node, answer.resultNow()));
       asked.clear();
       answers.keySet().removeIf(node -> !cluster.isUp(node));
-      heardAsOfMillis = askedMillis;
     }
   }
 
-  /** Always true while the cluster may have nodes of 0.6.0, which cannot be asked. */
-  boolean hasHeardSince(long millis) {
-    return ClusterLevel.current() <= ClusterLevel.FIRST || heardAsOfMillis >= millis;
+  /**
+   * Whether the last {@link #collect} ended a poll that began at this time or later. It is always
+   * true while the cluster may have nodes of 0.6.0, which cannot be asked.
+   */
+  boolean hasJustHeard(long sinceMillis) {
+    return !canAsk() || (justHeard && askedMillis >= sinceMillis);
+  }
+
+  private static boolean canAsk() {
+    return ClusterLevel.current() > ClusterLevel.FIRST;
   }
 
   boolean isReadBelow(long table, long watermark) {
