@@ -14,6 +14,6 @@ A new leader asks for itself, and a dead node's reads end with it, so no lease i
 **Failed attempt.** Demanding a poll from after a backup's latest renewal freed nothing during a backup with a grace of 0. `BackupDuringExpiryTest` timed out.
 
 **Tests.** `CommandsDuringExpiryTest.anExportOutlasts…` and `aQueryKeepsItsRows…`. The first used to wait until the export's own rows were freed, and now waits for those of a table that expired later.
-`anExportBeginsAgain…` and `ExpiryTest.aHalfReadCursor…` now set a short limit, and so show that a hold ends.
+`anExportBeginsAgain…`, `ExpiryTest.aHalfReadCursor…` and `LatestRowsTest.aRunningReadIsRefused…` now set a short limit, and so show that a hold ends.
 
 **Cost.** Each freeing takes a call to every node, and comes about 1 s later, or 5 s if a node is silent. Any reader can keep a table's expired rows on disk for a day. It needs the finalized upgrade.

@@ -98,7 +98,11 @@ class LatestRowsTest {
   void aRunningReadIsRefusedOnceTheVersionsOfItsRowsAreSpent(@TempDir Path folder)
       throws Exception {
     try (EmbeddedNode own =
-            EmbeddedNode.start(folder, "expiry.graceMillis=0", "index.checkpointMillis=100");
+            EmbeddedNode.start(
+                folder,
+                "expiry.graceMillis=0",
+                "expiry.holdMillis=0",
+                "index.checkpointMillis=100");
         Connection admin = own.connect(0);
         Connection reader = own.connect(0)) {
       execute(
