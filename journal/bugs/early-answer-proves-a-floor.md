@@ -10,7 +10,9 @@ With the leader given up and X cut off, O and the other two elected a leader tha
 **Fix.** Each voter that turns out so, or answers as not current, outdates the others' answers, including those under way. They still count for the floor's height and for the other two ways to end a survey.
 Forgetting them instead could go round for ever between two emptied nodes.
 
+That missed a leader that is given up while only paused, and commits after the new answers. So giving up also outranks its incarnation, which each voter hears before it answers again.
+
 **Test.** `EarlyAnswersTest` shows the rule on three voters. It does not stage the loss itself, which only the tester's script does.
 
 **Cost.** A full restart takes one more round of questions, about 100 ms. A voter that answers and then dies before the last one is back is now awaited.
-A leader that is given up while it still runs can commit such an entry later.
+A voter that was given up cannot use its restart note when it returns.

@@ -21,6 +21,9 @@ import winnow.base.host.Host;
  * its own survey, and a leader passes them on, so that voters which are added know them too.
  */
 public final class Incarnations {
+  /** Marks an incarnation of no process, so that several voters do not outbid each other's. */
+  private static final long FENCE_DRAW = Long.MIN_VALUE;
+
   private final int self;
   private volatile Map<Integer, Incarnation> latest = Map.of();
   private volatile Incarnation own = Incarnation.NONE;
@@ -125,6 +128,17 @@ public final class Incarnations {
   synchronized void report(Consumer<Map<Integer, Incarnation>> to) {
     listener = to;
     to.accept(latest);
+  }
+
+  /**
+   * Outranks a member that is given up, since it may only be paused, and still lead. Whoever hears
+   * of this takes no more entries from it until it has surveyed again.
+   */
+  synchronized Incarnation fence(int member) {
+    if (of(member).draw() != FENCE_DRAW) {
+      learn(member, new Incarnation(of(member).rank() + 1, FENCE_DRAW));
+    }
+    return of(member);
   }
 
   void learn(Map<Integer, Incarnation> heard) {

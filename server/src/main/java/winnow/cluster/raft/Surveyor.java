@@ -80,6 +80,7 @@ final class Surveyor {
   private final Set<String> unheardSeeds = new TreeSet<>();
   private final Set<String> givenUp = new HashSet<>();
   private final Set<Integer> asking = new HashSet<>();
+  private final Set<Integer> fenced = new HashSet<>();
   private final Set<Lapse> lapses = new HashSet<>();
   private final Set<Integer> unreachable = new HashSet<>();
   private final Set<String> probing = new HashSet<>();
@@ -179,6 +180,7 @@ final class Surveyor {
     answeredUnder.clear();
     stored.clear();
     lapses.clear();
+    fenced.clear();
     alone = own.voters().isOnly(roster.self());
     begunAtMillis = host.nowMillis();
     complainAtMillis = begunAtMillis + Absentees.NOTABLE_MILLIS;
@@ -259,6 +261,7 @@ final class Surveyor {
     }
     if (survey == polled) {
       answeredUnder.put(member, claim.incarnation());
+      fenced.remove(member);
     }
     if (claim.leads()) {
       polled.addLeader(member, claim.status());
@@ -329,10 +332,11 @@ final class Surveyor {
     }
     for (int member : silent(polled)) {
       if (givenUp.contains(Integer.toString(member))) {
-        note(polled, new Lapse(member, null));
+        fenced.add(member);
         polled.giveUpOn(member);
       }
     }
+    fenced.forEach(member -> note(polled, new Lapse(member, incarnations.fence(member))));
     if (alone || polled.lostOfPair().isPresent()) {
       polled.await(roster.others());
     } else if (!polled.voters().pair().isEmpty()) {

@@ -7,11 +7,40 @@ import static winnow.cluster.raft.TestCluster.write;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EarlyAnswersTest {
+  @Test
+  void aLeaderThatIsGivenUpWhileItRunsIsOutrankedAndComesBack(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      TestNode asker = cluster.others(leader).getFirst();
+      TestNode other = cluster.others(leader).getLast();
+      String name = Integer.toString(leader.id());
+      Incarnation led = leader.claim().incarnation();
+      long before = write(leader, 1);
+      cluster.nodes.forEach(each -> assertThat(version(each)).isEqualTo(before));
+      cluster.isolate(leader);
+      asker.powerOff();
+      asker.start();
+      await("the wait", () -> asker.awaited().equals(List.of(name)));
+
+      asker.giveUp(name);
+
+      long version = write(asker, 1);
+      assertThat(other.claim().known().getOrDefault(leader.id(), Incarnation.NONE))
+          .isGreaterThan(led);
+      cluster.heal();
+      assertThat(version(leader)).isEqualTo(version);
+      await("its vote", () -> leader.isCurrent() && leader.claim().incarnation().outranks(led));
+      other.stop();
+      assertThat(write(leader, 1)).isGreaterThan(version);
+    }
+  }
+
   /** The last one may have led, and committed an entry with the early one after its answer. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -109,7 +109,7 @@ class SecurityTest {
     DataInputStream in = new DataInputStream(from.getInputStream());
     int consentToTls = in.read();
     to.getOutputStream().write(consentToTls);
-    for (byte[] header; (header = in.readNBytes(5)).length == 5; ) {
+    for (byte[] header = in.readNBytes(5); header.length == 5; header = in.readNBytes(5)) {
       int length = ByteBuffer.wrap(header).getChar(3);
       longest.accumulateAndGet(length, Math::max);
       to.getOutputStream().write(header);
