@@ -15,7 +15,6 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -23,7 +22,6 @@ import winnow.lab.cluster.Sql;
 class UnreachableRowsTest {
   private static final String SHUFFLE = "SELECT count(*) FROM (SELECT v FROM t GROUP BY v) g";
   private static final String NO_HOLDER = "that hold extent";
-  private static final String TIMEOUT = "statement timeout";
 
   @Test
   void shufflesOfRowsWhoseHoldersAreDownAreRefusedTogether(@TempDir Path folder) throws Exception {
@@ -52,13 +50,7 @@ class UnreachableRowsTest {
           .as("errors that need no holder")
           .allMatch(reason -> reason.contains("division by zero"));
 
-      List<String> reasons = refusals(cluster, SHUFFLE);
-      assertThat(reasons)
-          .anyMatch(reason -> reason.contains(NO_HOLDER))
-          .allMatch(reason -> reason.contains(NO_HOLDER) || reason.contains(TIMEOUT));
-
-      KnownBug.shows(
-          TIMEOUT, () -> assertThat(reasons).allMatch(reason -> reason.contains(NO_HOLDER)));
+      assertThat(refusals(cluster, SHUFFLE)).allMatch(reason -> reason.contains(NO_HOLDER));
     }
   }
 

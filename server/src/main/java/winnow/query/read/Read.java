@@ -239,7 +239,8 @@ public final class Read implements AutoCloseable {
             if (!isStuck()) {
               stuckSinceMillis = shared.host().nowMillis();
             }
-            loop.after(RETRY_PAUSE_MILLIS, () -> tryAllAgain(placed));
+            long pauseMillis = firstLost(placed) == null ? RETRY_PAUSE_MILLIS : 0;
+            loop.after(pauseMillis, () -> tryAllAgain(placed));
           } else {
             unsent.addLast(new ReadAttempt(node, 0, placed));
           }
@@ -260,7 +261,7 @@ public final class Read implements AutoCloseable {
         && fragment.scan().mode() != Plan.Mode.KEYS) {
       fail(floor.refusal(plan.watermark()));
     } else if (shared.host().nowMillis() - stuckSinceMillis >= patienceMillis(state, stuck)) {
-      fail(damage != null ? damage : unavailable(stuck));
+      refuse(stuck);
     } else {
       List<Long> extents = needs.stream().map(need -> need.extent).toList();
       Callbacks.on(
@@ -276,8 +277,25 @@ public final class Read implements AutoCloseable {
       need.holders = holders.getOrDefault(need.extent, List.of());
       need.failedOn.clear();
     }
+    Need lost = firstLost(needs);
+    if (lost != null) {
+      refuse(lost);
+      return;
+    }
     place(needs);
     advance();
+  }
+
+  private @Nullable Need firstLost(List<Need> needs) {
+    return needs.stream()
+        .filter(need -> tiling.lacks(need.extent) && shared.lost().include(need.holders))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void refuse(Need stuck) {
+    shared.lost().add(stuck.holders);
+    fail(damage != null ? damage : unavailable(stuck));
   }
 
   private long patienceMillis(LedgerState state, Need need) {
