@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.cluster.ledger.LedgerState;
@@ -99,8 +98,7 @@ class LargeClusterTest {
 
   @Test
   void aLeaderOnAStillSlowerCoreLeavesRowsReadableInTime() {
-    String bug = "the wait under a slow leader";
-    KnownBug.shows(bug, () -> noSeedStandsStill(bug, LargeClusterTest::waitUnderASlowLeader));
+    noSeedStandsStill("the wait under a slow leader", LargeClusterTest::waitUnderASlowLeader);
   }
 
   private static long waitUnderASlowLeader(long seed) {
@@ -201,8 +199,7 @@ class LargeClusterTest {
 
   @Test
   void aFloodOfLargeStatementsLeavesRowsReadableInTime() {
-    String bug = "the wait in a flood";
-    KnownBug.shows(bug, () -> noSeedStandsStill(bug, LargeClusterTest::longestWaitInAFlood));
+    noSeedStandsStill("the wait in a flood", LargeClusterTest::longestWaitInAFlood);
   }
 
   /** For the watermark to move, or for an acknowledged row to be readable. */

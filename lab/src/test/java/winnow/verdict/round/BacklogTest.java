@@ -61,7 +61,51 @@ class BacklogTest {
   @Test
   void shardsThatAreSlowerThanAColdDiskDelayOnlyTheAcknowledgement() {
     keysPerMilli = 2;
-    long millis = millisToReadable(30_000);
+    assertThat(millisToReadable(30_000)).isLessThan(5000);
+  }
+
+  @Test
+  void aReplayOnSlowShardsAfterAnotherFeedsNewKeysIsReadableInTime() {
+    assertThat(millisOfAColdStatementAfterNewKeysOf(1)).isLessThan(5000);
+  }
+
+  @Test
+  void smallStatementsAwaitTheirVerdictsWhileThoseAreLate() {
+    World world = new World(1, new Settings(Map.of()), this::start);
+    Table table = createTable(world, world.addNodes(1).getFirst().ledger());
+    busyUntilMillis = world.nowMillis() + 2_000;
+    world.await(millisToReadable(world, table, 0, 1));
+
+    busyUntilMillis = world.nowMillis() + 25_000;
+    CompletableFuture<Long> delay = millisToReadable(world, table, 0, 1);
+    world.runUntil(delay::isDone, 30_000);
+    assertThat(delay.resultNow()).isLessThan(100);
+  }
+
+  @Test
+  void storedRowsAreAcknowledgedAlthoughTheirVerdictsNeverCome() {
+    busyUntilMillis = 3_600_000;
+    World world = new World(1, new Settings(Map.of()), this::start);
+    Table table = createTable(world, world.addNodes(1).getFirst().ledger());
+    var written = ingest.write(0, table, Batch.of(LongColumn.of(new long[30_000])));
+    world.runFor(75_000);
+    assertThat(written).isCompletedWithValue(30_000L);
+  }
+
+  /** The cold statement is feed 0's. */
+  private long millisOfAColdStatementAfterNewKeysOf(int feed) {
+    World world = new World(1, new Settings(Map.of()), this::start);
+    Table table = createTable(world, world.addNodes(1).getFirst().ledger());
+    world.await(millisToReadable(world, table, feed, 1_000));
+    keysPerMilli = 2;
+    CompletableFuture<Long> delay = millisToReadable(world, table, 0, 30_000);
+    world.runUntil(delay::isDone, 60_000);
+    return delay.resultNow();
+  }
+
+  @Test
+  void aLoneFeedThatTurnsToOldKeysOnSlowShardsIsReadableInTime() {
+    long millis = millisOfAColdStatementAfterNewKeysOf(0);
     KnownBug.shows(
         "from acknowledged to readable",
         () -> assertThat(millis).as("from acknowledged to readable").isLessThan(5000));

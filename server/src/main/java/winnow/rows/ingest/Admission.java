@@ -19,6 +19,9 @@ final class Admission {
   private static final long FORGET_MILLIS = 500;
   private static final long LEAST_WINDOW = 12 << 20;
 
+  /** A large cluster's window starts here, and comes back here while rows are numbered late. */
+  private static final long LEAST_SHOWN_WINDOW = 1 << 20;
+
   /** With this much waiting and under way, senders are limited by the cluster and not by a pace. */
   static final long FLOOD_COST = 32 << 20;
 
@@ -46,6 +49,8 @@ final class Admission {
   private long admittedCost;
   private long lentCost;
   private long window;
+  private long shownWindow = LEAST_SHOWN_WINDOW;
+  private boolean startsNarrow;
   private long period;
   private long floodedUntilMillis = Long.MIN_VALUE;
   private long brakedUntilMillis = Long.MIN_VALUE;
@@ -67,6 +72,14 @@ final class Admission {
   /** Says whether large statements are to be let in at a low rate. */
   void brake(boolean on) {
     braking = on;
+  }
+
+  /**
+   * Says whether to admit only what has been shown to be numbered in time. A large cluster's rounds
+   * need many nodes, and stand while any of those works through a burst of appends.
+   */
+  void startNarrow(boolean on) {
+    startsNarrow = on;
   }
 
   void offer(PendingWrite statement) {
@@ -127,8 +140,14 @@ final class Admission {
   void learn(PendingWrite write, long nowMillis) {
     long millis = Math.max(1, nowMillis - write.admittedMillis());
     long inTime = write.costUnderWay() * AIM_MILLIS / millis;
-    long next = millis > AIM_MILLIS ? Math.min(window, inTime) : Math.max(window, inTime);
-    window = Math.min(maxWindow, Math.max(LEAST_WINDOW, next));
+    boolean late = millis > AIM_MILLIS;
+    window = adjusted(window, LEAST_WINDOW, inTime, late);
+    shownWindow = adjusted(shownWindow, LEAST_SHOWN_WINDOW, inTime, late);
+  }
+
+  private long adjusted(long current, long least, long inTime, boolean late) {
+    long next = late ? Math.min(current, inTime) : Math.max(current, inTime);
+    return Math.min(maxWindow, Math.max(least, next));
   }
 
   /** Takes a table's waiting statements out of the queue. */
@@ -156,7 +175,7 @@ final class Admission {
   }
 
   private boolean hasRoom() {
-    return admittedCost + Math.min(lentCost, mostLent()) < window;
+    return admittedCost + Math.min(lentCost, mostLent()) < window && (!startsNarrow || admittedCost < shownWindow);
   }
 
   private void forgetIdleFeeds(long nowMillis) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
+import winnow.verdict.round.Pace;
 
 /**
  * The writes between admission and their answers. Each has passed its check against the catalog as
@@ -24,6 +25,7 @@ final class AdmittedWrites {
   AdmittedWrites(Admission admission, LedgerState state) {
     this.admission = admission;
     this.state = state;
+    admission.startNarrow(Pace.isLarge(state.cluster()));
   }
 
   /** The last state that the writer has followed. */
@@ -75,6 +77,7 @@ final class AdmittedWrites {
     numbered.clear();
     LedgerState before = state;
     state = next;
+    admission.startNarrow(Pace.isLarge(next.cluster()));
     if (next.catalog() == before.catalog()) {
       for (PendingWrite write : changing) {
         anyRefused |= !write.vet(next);

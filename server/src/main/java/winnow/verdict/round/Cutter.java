@@ -13,7 +13,7 @@ import winnow.verdict.round.credit.Grants;
  * only the voters and its writers, so rows are numbered onto the order's tail at once. A round
  * costs every node, so the tail becomes one only at the {@link Pace}.
  *
- * <p>Rows in the tail are acknowledged at once, and become readable only with all of it. So it
+ * <p>Rows in the tail may be acknowledged at once, and become readable only with all of it. So it
  * never grows beyond the prompt rows. Rows that do not fit wait for a round of their own.
  */
 final class Cutter {
@@ -91,7 +91,7 @@ final class Cutter {
         && !grants.pace(state).large()
         && awaitedSeq <= order.watermark()
         && order.backlog().isEmpty()
-        && order.numbered() - order.watermark() < grants.coldRows(state);
+        && order.numbered() - order.watermark() < grants.promptRows(state);
   }
 
   private static double mostSlices(Pace pace) {

@@ -36,6 +36,10 @@ public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean la
     return 2 * settings.getLong(Setting.INGEST_LINGER_MILLIS);
   }
 
+  public static boolean isLarge(Cluster cluster) {
+    return cluster.active().size() > LARGEST_SMALL_CLUSTER;
+  }
+
   public static Pace of(Cluster cluster, Settings settings) {
     int nodes = cluster.active().size();
     long leastMillis = settings.getLong(Setting.ORDER_PACE_MILLIS, millis(cluster));
@@ -45,7 +49,7 @@ public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean la
             Math.clamp(nodes / NODES_PER_CUT_MILLI, 1, LONGEST_CUT_MILLIS)),
         leastMillis,
         Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),
-        nodes > LARGEST_SMALL_CLUSTER);
+        isLarge(cluster));
   }
 
   /**

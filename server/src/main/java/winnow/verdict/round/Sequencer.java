@@ -56,7 +56,7 @@ public final class Sequencer {
   private static final long RECHECK_MILLIS = 20;
 
   /** Verdicts for fewer than this fraction of the prompt rows are not worth a message. */
-  private static final int NEWS_PER_COLD_ROWS = 8;
+  private static final int NEWS_PER_PROMPT_ROWS = 2;
 
   /** How often the leader looks for work that no report will tell it of. */
   private static final long IDLE_MILLIS = 100;
@@ -179,7 +179,7 @@ public final class Sequencer {
     wakeAt(nextEntryMillis);
   }
 
-  /** In a large cluster that would be many messages, and its writers seldom wait for verdicts. */
+  /** In a large cluster that would be many messages, so its writers await the watermark. */
   private void tellJudged() {
     if (grants.pace(state).large()) {
       return;
@@ -191,7 +191,7 @@ public final class Sequencer {
       }
       seq = round.endSeq();
     }
-    if (seq - Math.max(toldSeq, state.watermark()) > grants.coldRows(state) / NEWS_PER_COLD_ROWS) {
+    if (seq - Math.max(toldSeq, state.watermark()) > grants.promptRows(state) / NEWS_PER_PROMPT_ROWS) {
       toldSeq = seq;
       for (int node : state.cluster().members().keySet()) {
         if (state.cluster().isUp(node)) {

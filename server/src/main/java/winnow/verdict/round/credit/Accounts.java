@@ -13,7 +13,6 @@ import winnow.base.host.Loop;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Round;
 
 /**
  * The {@link Account}s of one writer's feeds or, on the leader, of the feeds whose large
@@ -28,7 +27,7 @@ public final class Accounts {
 
   private static final int ROWS_PER_LOSER = 4;
 
-  private static final long LEAST_PATIENCE_MILLIS = 10_000;
+  static final long LEAST_PATIENCE_MILLIS = 10_000;
 
   /** After this long a feed's next statements go on, whatever it owes. */
   private static final long MOST_OWING_MILLIS = 60_000;
@@ -44,7 +43,7 @@ public final class Accounts {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
-  private final PromptRows prompt;
+  private final Acknowledgements acknowledgements;
   private final JudgedMark judged;
   private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
   private final PriorityQueue<Numbered> unjudged =
@@ -55,8 +54,8 @@ public final class Accounts {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
-    prompt = new PromptRows(host);
     judged = new JudgedMark(ledger);
+    acknowledgements = new Acknowledgements(host, ledger, judged);
     terms = Terms.of(ledger.state().cluster(), host);
     loop.every(SWEEP_MILLIS, this::sweep);
   }
@@ -68,6 +67,7 @@ public final class Accounts {
    * @param numbered gives the end of its rows, and is completed on the loop
    */
   public void spend(long feed, int rows, CompletableFuture<Long> numbered, Runnable append) {
+    acknowledgements.noteWriter(feed);
     Account known = accounts.get(feed);
     if (rows < LEAST_ROWS && (known == null || known.waiting.isEmpty())) {
       append.run();
@@ -99,12 +99,7 @@ public final class Accounts {
    * safe from any thread.
    */
   public CompletableFuture<Long> whenPrompt(long endSeq) {
-    LedgerState state = ledger.state();
-    long needed = endOfRound(state, endSeq) - prompt.at(state.watermark(), terms());
-    if (judged.hasReached(needed)) {
-      return CompletableFuture.completedFuture(endSeq);
-    }
-    return judged.await(needed, patienceMillis(needed)).thenApply(_ -> endSeq);
+    return acknowledgements.await(endSeq, terms()).thenApply(_ -> endSeq);
   }
 
   /** Has {@link #whenPrompt} go by the leader's {@link JudgedMark}. For one on each node. */
@@ -189,8 +184,7 @@ public final class Accounts {
   /** A watermark that takes longer than cold shards would need is held up by a fault. */
   private long patienceMillis(long watermark) {
     long rows = watermark - ledger.state().watermark();
-    long coldMillis = Terms.COLD_MILLIS * rows / terms().coldRows();
-    return Math.max(coldMillis, LEAST_PATIENCE_MILLIS);
+    return Math.max(terms().coldMillis(rows), LEAST_PATIENCE_MILLIS);
   }
 
   private Terms terms() {
@@ -199,16 +193,6 @@ public final class Accounts {
       terms = current;
     }
     return current;
-  }
-
-  /** A round becomes readable whole. The leader lets no tail grow beyond what is prompt. */
-  private static long endOfRound(LedgerState state, long endSeq) {
-    for (Round round : state.order().uncovered().reversed()) {
-      if (round.firstSeq() < endSeq) {
-        return Math.max(endSeq, round.endSeq());
-      }
-    }
-    return endSeq;
   }
 
   /** How many of a write's rows lost. Empty once its extents are frozen or dropped. */

@@ -70,12 +70,15 @@ public final class Grants {
     return Math.min(granted, roundEnd) - state.order().numbered();
   }
 
-  /** How many rows beyond the watermark are acknowledged as soon as they are numbered. */
+  /**
+   * How far beyond the watermark the order's tail may reach. A small cluster acknowledges such rows
+   * as soon as they are numbered.
+   */
   public long promptRows(LedgerState state) {
-    return prompt.at(state.watermark(), terms(state));
+    return pace(state).large() ? coldRows(state) : prompt.earlyAt(state.watermark(), terms(state));
   }
 
-  /** The floor of {@link #promptRows}. */
+  /** As many as the shards judge in the promised time if they read each from disk. */
   public long coldRows(LedgerState state) {
     return terms(state).coldRows();
   }

@@ -15,7 +15,7 @@ public final class JudgedMark {
   public record JudgedUpTo(long seq) implements Message {}
 
   private final Ledger ledger;
-  private final ConcurrentSkipListMap<Long, CompletableFuture<Long>> waiting =
+  private final ConcurrentSkipListMap<Long, CompletableFuture<Boolean>> waiting =
       new ConcurrentSkipListMap<>();
   private volatile long heardSeq;
 
@@ -25,33 +25,42 @@ public final class JudgedMark {
 
   void hear(JudgedUpTo news) {
     heardSeq = news.seq;
-    waiting.headMap(news.seq, true).forEach((seq, reached) -> reached.complete(seq));
+    waiting.headMap(news.seq, true).forEach(this::end);
   }
 
-  /** Ends all waits as if their time were up. */
+  /** Ends all waits for good. */
   void endWaits() {
-    waiting.forEach((seq, reached) -> reached.complete(seq));
+    waiting.forEach(this::end);
   }
 
   boolean hasReached(long seq) {
     return seq <= Math.max(heardSeq, ledger.state().watermark());
   }
 
-  /** Completes when it has reached this number, or the time is up. */
-  CompletableFuture<?> await(long seq, long timeoutMillis) {
-    CompletableFuture<Long> reached = new CompletableFuture<>();
-    CompletableFuture<Long> shared = waiting.putIfAbsent(seq, reached);
+  /** Gives true when there is no more to wait for at this number, or false if the time is up. */
+  CompletableFuture<Boolean> await(long seq, long timeoutMillis) {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    CompletableFuture<Boolean> shared = waiting.putIfAbsent(seq, ended);
     if (shared != null) {
       return shared;
     }
-    var _ = reached.thenRun(() -> waiting.remove(seq));
     var _ =
         ledger
             .await(state -> state.watermark() >= seq, timeoutMillis)
-            .whenComplete((_, _) -> reached.complete(seq));
+            .whenComplete((_, _) -> answer(seq, ended, hasReached(seq)));
     if (hasReached(seq)) {
-      reached.complete(seq);
+      end(seq, ended);
     }
-    return reached;
+    return ended;
+  }
+
+  private void end(long seq, CompletableFuture<Boolean> wait) {
+    answer(seq, wait, true);
+  }
+
+  private void answer(long seq, CompletableFuture<Boolean> wait, boolean ended) {
+    // First, since a caller may wait again at once.
+    waiting.remove(seq, wait);
+    wait.complete(ended);
   }
 }

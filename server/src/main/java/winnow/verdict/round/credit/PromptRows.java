@@ -7,7 +7,7 @@ import winnow.base.host.Setting;
 import winnow.cluster.ledger.Member;
 
 /**
- * How many rows may stand between an acknowledged row and the watermark. All of them may be old
+ * How many rows the shards are expected to judge in the promised time. All of them may be old
  * keys, so as a rule they are as few as the shards could read from their disks in time.
  *
  * <p>In a small cluster that is less than a fast load has under way. But an old key in the page
@@ -23,6 +23,9 @@ public final class PromptRows {
 
   /** Answers rest on samples, which a partly cached index passes now and then. */
   static final long DOUBT_MILLIS = 10_000;
+
+  /** Shards may be this many times slower than a cold disk, and early answers still be true. */
+  static final int MARGIN = 10;
 
   private final Host host;
 
@@ -40,6 +43,11 @@ public final class PromptRows {
   PromptRows(Host host) {
     this.host = host;
     widening = host.settings().getLong(Setting.ORDER_BACKLOG_WIDENING);
+  }
+
+  /** How many rows beyond the watermark may be acknowledged before their verdicts. */
+  long earlyAt(long watermark, Terms terms) {
+    return at(watermark, terms) / MARGIN;
   }
 
   long at(long watermark, Terms terms) {

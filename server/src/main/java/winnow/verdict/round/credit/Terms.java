@@ -72,6 +72,11 @@ record Terms(
     return latest == cluster ? this : of(latest, host);
   }
 
+  /** How long the shards take for this many rows if they read each from disk. */
+  long coldMillis(long rows) {
+    return COLD_MILLIS * rows / coldRows;
+  }
+
   /** A feed's credit before it has shown anything, and its floor. */
   long leastOldRows() {
     return Math.min(mostRows, Math.ceilDiv(coldRows, FEED_NARROWING));
