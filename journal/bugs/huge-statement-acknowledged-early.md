@@ -13,6 +13,4 @@ That time was cut off at 60 s.
 **Cost.** If a fault stops the watermark just after such a statement was numbered, its acknowledgement waits a second for each 10,000 keys on a node,
 and not at most a minute.
 
-**Open.** Shards that judge under 10,000 keys a second on a node still make acknowledged rows late: at 2,000, a statement of 30,000 keys is acknowledged
-at once and readable after 15 s. `BacklogTest.shardsThatAreSlower…` shows it. Nothing foretells that the next keys will be slow, so a cure would hold every
-acknowledgement until its verdict, which undoes [quick cuts](../quick-cuts.md). That was not built. A lower `order.backlogKeys` moves the limit.
+Shards that judge under 10,000 keys a second on a node have [an entry of their own](overload-delays-readable-rows.md).

@@ -10,4 +10,8 @@
 
 **Test.** `UnreachableKeysTest`.
 
-**Cost.** Such a query asks the shards twice if it then has to wait. Longer lists, scans and shuffles are still refused in turn, since they hold memory while they try.
+**Cost.** Such a query asks the shards twice if it then has to wait. Longer lists are still refused in turn, since they hold memory while they try.
+
+**Scans and shuffles** of rows whose holders were all down had the same fault: each waited 4 s in its turn, and most of 250 met a timeout of 15 s.
+A node now remembers for 2 s the holders for which it refused a read. While they stay out of reach, later reads try them once, look whether the rows have moved, and are refused.
+The test is `UnreachableRowsTest`. The cost is that such a read no longer waits for a holder that is just coming back.

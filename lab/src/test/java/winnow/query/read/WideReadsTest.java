@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 import winnow.base.host.Network;
 import winnow.base.host.Settings;
 import winnow.query.schedule.Priority;
@@ -55,6 +56,27 @@ class WideReadsTest {
     enter(REPORT, 0, 6);
     world.runFor(21_000);
     assertThat(started).hasSize(6);
+  }
+
+  /** The readers, and the time of a report with cold caches, are those seen on 495 machines. */
+  @Test
+  void hundredsOfColdReportsAllStartWithinAMinute() {
+    int readers = 300;
+    for (long read : LongStream.range(0, readers).toArray()) {
+      Runnable end = () -> coordinator.send(keeper, new WideReads.Leave(REPORT, read));
+      coordinator
+          .call(keeper, new WideReads.Enter(REPORT, read), 240_000)
+          .thenRun(() -> started.add(read))
+          .thenRun(() -> world.after(3_000, end));
+    }
+    for (int look = 0; look < 15 && started.size() < readers; look++) {
+      int before = started.size();
+      world.runFor(4_000);
+      assertThat(started).as("the line moves").hasSizeGreaterThan(before);
+    }
+
+    String bug = "reports begun";
+    KnownBug.shows(bug, () -> assertThat(started.size()).as(bug).isEqualTo(readers));
   }
 
   private void enter(WorkKind kind, long from, long to) {

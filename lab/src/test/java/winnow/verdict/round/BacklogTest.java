@@ -92,6 +92,13 @@ class BacklogTest {
     assertThat(written).isCompletedWithValue(30_000L);
   }
 
+  @Test
+  void aSmallStatementJustBeforeTheShardsAllButStopIsReadableInTime() {
+    busyUntilMillis = 8_000;
+    long millis = millisToReadable(1);
+    KnownBug.shows("until readable", () -> assertThat(millis).as("until readable").isLessThan(5000));
+  }
+
   /** The cold statement is feed 0's. */
   private long millisOfAColdStatementAfterNewKeysOf(int feed) {
     World world = new World(1, new Settings(Map.of()), this::start);

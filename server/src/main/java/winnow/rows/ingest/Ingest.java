@@ -13,7 +13,7 @@ public interface Ingest {
   /**
    * Stores rows, all in one round.
    *
-   * <p>Under overload the answer comes later, for the heaviest feeds first. Callers bound what they
+   * <p>Under overload the answer comes later, for the heaviest feeds first, and only once the rows have their verdicts. Callers bound what they
    * have in flight. Writes of one feed to one table are numbered in the order of the calls, and so
    * are its whole writes to any tables. One that fails leaves a gap among them.
    *

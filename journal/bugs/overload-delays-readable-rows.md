@@ -1,0 +1,31 @@
+# Overload kept acknowledged rows unreadable for over 5 s
+
+**Found by** the reviewer and the fixer of stalls (models), in the simulator and in the record of the run on 495 machines.
+
+**How it showed.** No node was faulty. Small statements were readable 6.5 s after their acknowledgement when a flood of large ones began on 45 slow nodes, and after 10.6 s under
+[a slow leader](slow-leader-delays-readable-rows.md). On a node that judged 2,000 keys a second, 30,000 keys were acknowledged at once and readable after 15 s.
+
+**Cause.** Rows were acknowledged on a forecast: that each node judges 10,000 keys a second, and that nothing else holds a round up. A wait that outlasted the forecast was taken for a fault, and ended.
+In a flood, each writer also sent all that its window allowed, and a round's messages waited behind those appends.
+
+**Fix.**
+
+- Above 16 nodes, every write is acknowledged once it is readable.
+- Up to 16, a write is answered early only behind a tenth as many keys as before, and only if this node's verdicts have lately come within a second.
+- The wait ends after 10 s only if a node is down or there is no leader. Otherwise it lasts a minute or more. It always ends in an acknowledgement, since the rows are stored.
+- Above 16 nodes, a writer's window starts at 1 MiB, and widens as rows are numbered in time.
+
+**Tests.** `LargeClusterTest.aFloodOfLargeStatements…` and `aLeaderOnAStillSlowerCore…`, and `BacklogTest`. The first two now run all eight seeds, where they stopped at the first failure.
+
+**Attempts.** With the first three parts alone, the flood still stopped the watermark for 5.3 s with two seeds of eight.
+A twentieth of the keys took 106 entries a second for 100,000 rows a second on five nodes, where `SmallStatementsTest` allows under 100.
+
+**Cost.** COSTS
+
+**Open.** An early answer is still a forecast, and two are left in clusters of up to 16 nodes.
+
+- A node's only feed keeps the old limit while its keys are new, as `ReplaysTest` demands. If it turns to old keys on shards that judge under 10,000 a second, its first such rows are late.
+  `BacklogTest.aLoneFeedThatTurns…` shows it.
+- Small writes are answered before their round, as `SmallStatementsTest` demands. Those of the last moment before the shards all but stop are late. `BacklogTest.aSmallStatementJustBefore…` shows it.
+
+Both end if `Acknowledgements` never answers early, at the cost of a round for each statement.
