@@ -20,7 +20,7 @@ final class Admission {
   private static final long LEAST_WINDOW = 12 << 20;
 
   /** A large cluster's window starts here, and comes back here while rows are numbered late. */
-  private static final long LEAST_SHOWN_WINDOW = 1 << 20;
+  private static final long LEAST_SHOWN_WINDOW = 512 << 10;
 
   /** With this much waiting and under way, senders are limited by the cluster and not by a pace. */
   static final long FLOOD_COST = 32 << 20;
