@@ -17,7 +17,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 class NarrowRowsTest {
@@ -86,7 +85,7 @@ class NarrowRowsTest {
               .map(Future::resultNow)
               .toList();
 
-      KnownBug.shows("too many rows are waiting", () -> assertThat(errors).containsOnly(""));
+      assertThat(errors).containsOnly("");
     }
   }
 

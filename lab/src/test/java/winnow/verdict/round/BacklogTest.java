@@ -96,7 +96,8 @@ class BacklogTest {
   void aSmallStatementJustBeforeTheShardsAllButStopIsReadableInTime() {
     busyUntilMillis = 8_000;
     long millis = millisToReadable(1);
-    KnownBug.shows("until readable", () -> assertThat(millis).as("until readable").isLessThan(5000));
+    KnownBug.shows(
+        "until readable", () -> assertThat(millis).as("until readable").isLessThan(5000));
   }
 
   /** The cold statement is feed 0's. */

@@ -46,6 +46,7 @@ final class Admission {
   private long latestFinish;
   private long arrivals;
   private long waitingCost;
+  private long waitingBytes;
   private long admittedCost;
   private long lentCost;
   private long window;
@@ -61,8 +62,8 @@ final class Admission {
     window = maxWindow;
   }
 
-  long waitingCost() {
-    return waitingCost;
+  long waitingBytes() {
+    return waitingBytes;
   }
 
   boolean isFlooded(long nowMillis) {
@@ -93,6 +94,7 @@ final class Admission {
     latestFinish = Math.max(latestFinish, start + statement.cost());
     queue.add(new Waiting(start, arrivals++, statement));
     waitingCost += statement.cost();
+    waitingBytes += statement.heapBytes();
   }
 
   /** The next statement, if there is room for it. It counts until it is released. */
@@ -106,7 +108,7 @@ final class Admission {
     }
     Waiting next = queue.remove();
     virtualTime = next.start;
-    waitingCost -= next.write.cost();
+    endWait(next.write);
     admittedCost += next.write.cost();
     next.write.noteAdmitted(nowMillis, admittedCost);
     return next.write;
@@ -158,8 +160,13 @@ final class Admission {
   List<PendingWrite> withdraw(Predicate<PendingWrite> picked) {
     List<PendingWrite> withdrawn = new ArrayList<>();
     queue.removeIf(waiting -> picked.test(waiting.write) && withdrawn.add(waiting.write));
-    withdrawn.forEach(statement -> waitingCost -= statement.cost());
+    withdrawn.forEach(this::endWait);
     return withdrawn;
+  }
+
+  private void endWait(PendingWrite statement) {
+    waitingCost -= statement.cost();
+    waitingBytes -= statement.heapBytes();
   }
 
   private boolean passesBrake(long cost, long nowMillis) {
@@ -175,7 +182,8 @@ final class Admission {
   }
 
   private boolean hasRoom() {
-    return admittedCost + Math.min(lentCost, mostLent()) < window && (!startsNarrow || admittedCost < shownWindow);
+    return admittedCost + Math.min(lentCost, mostLent()) < window
+        && (!startsNarrow || admittedCost < shownWindow);
   }
 
   private void forgetIdleFeeds(long nowMillis) {

@@ -13,9 +13,10 @@ public interface Ingest {
   /**
    * Stores rows, all in one round.
    *
-   * <p>Under overload the answer comes later, for the heaviest feeds first, and only once the rows have their verdicts. Callers bound what they
-   * have in flight. Writes of one feed to one table are numbered in the order of the calls, and so
-   * are its whole writes to any tables. One that fails leaves a gap among them.
+   * <p>Under overload the answer comes later, for the heaviest feeds first, and only once the rows
+   * have their verdicts. Callers bound what they have in flight. Writes of one feed to one table
+   * are numbered in the order of the calls, and so are its whole writes to any tables. One that
+   * fails leaves a gap among them.
    *
    * @return the acknowledgement: a watermark that covers the rows. It is one more than the last
    *     row's sequence number, or higher if this node caught up from a snapshot meanwhile. Fails

@@ -14,9 +14,12 @@ import winnow.cluster.ledger.LedgerState;
 
 /** A {@link RowWrite} until it is answered. Once it is made, only the writer's loop uses it. */
 final class PendingWrite {
+  private static final int PART_BYTES = 256;
+
   private final long feed;
   private final long arrivalMillis;
   private final boolean whole;
+  private final long heapBytes;
   private final @Nullable CatalogCommit changes;
   private final RowWrite.Permit permit;
   private final List<WritePart> parts;
@@ -42,9 +45,20 @@ final class PendingWrite {
     vetted = changes == null ? permit.known() : null;
     openParts = write.parts().size();
     parts = new ArrayList<>(openParts);
+    long bytes = 0;
     for (RowWrite.Part part : write.parts()) {
       parts.add(new WritePart(this, part));
+      bytes += PART_BYTES + (part.loose() == null ? 0 : part.loose().sizeBytes());
+      for (byte[] block : part.blocks()) {
+        bytes += block.length;
+      }
     }
+    heapBytes = bytes;
+  }
+
+  /** About what it holds while it waits. For narrow rows that is far less than its cost. */
+  long heapBytes() {
+    return heapBytes;
   }
 
   long feed() {

@@ -26,7 +26,7 @@ public final class Writer implements Ingest {
   private static final long SWEEP_MILLIS = 1_000;
 
   private final WriterContext context;
-  private final long maxWaitingCost;
+  private final long maxWaitingBytes;
   private final long beatMillis;
   private final Counter rowsOffered;
   private final Accounts accounts;
@@ -58,7 +58,7 @@ public final class Writer implements Ingest {
     this.context = context;
     this.strays = new AbandonedExtents(context.ledger(), context.loop());
     // Callers bound what they have in flight well below this, which only guards the heap.
-    this.maxWaitingCost = Math.max(2 * MAX_WRITE_BYTES, context.host().memoryBytes() / 2);
+    this.maxWaitingBytes = Math.max(2 * MAX_WRITE_BYTES, context.host().memoryBytes() / 2);
     this.beatMillis = Pace.beatMillis(context.host().settings());
     this.accounts = new Accounts(context.host(), context.ledger(), context.loop());
     this.large = new LargeWrites(context, accounts, this::pumpSoon);
@@ -148,7 +148,7 @@ public final class Writer implements Ingest {
   }
 
   private void offer(PendingWrite write, boolean canWait) {
-    if (context.admission().waitingCost() > maxWaitingCost) {
+    if (context.admission().waitingBytes() > maxWaitingBytes) {
       write.fail(
           new WinnowException(
               SqlState.UNAVAILABLE, "too many rows are waiting on this node", "Try again."));
@@ -229,7 +229,7 @@ public final class Writer implements Ingest {
     context.joints().pump();
     busy.values().removeIf(table -> !table.isBusy());
     large.pump();
-    boolean anyWaits = !busy.isEmpty() || large.isBusy() || admission.waitingCost() > 0;
+    boolean anyWaits = !busy.isEmpty() || large.isBusy() || admission.waitingBytes() > 0;
     boolean wasAttentive = attentive;
     attentive = anyWaits || context.feeds().awaitsVerdicts();
     if (attentive && !wasAttentive) {

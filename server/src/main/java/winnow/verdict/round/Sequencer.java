@@ -191,7 +191,8 @@ public final class Sequencer {
       }
       seq = round.endSeq();
     }
-    if (seq - Math.max(toldSeq, state.watermark()) > grants.promptRows(state) / NEWS_PER_PROMPT_ROWS) {
+    if (seq - Math.max(toldSeq, state.watermark())
+        > grants.promptRows(state) / NEWS_PER_PROMPT_ROWS) {
       toldSeq = seq;
       for (int node : state.cluster().members().keySet()) {
         if (state.cluster().isUp(node)) {

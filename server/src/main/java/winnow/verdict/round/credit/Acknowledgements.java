@@ -47,8 +47,7 @@ final class Acknowledgements {
     // A round becomes readable whole, and so does the tail, so all their writes share one wait.
     long seq = (round == null ? order.sealed() : round.firstSeq()) + 1;
     long slowestMillis = PromptRows.MARGIN * terms.coldMillis(rows);
-    return awaitVerdicts(
-        seq, host.nowMillis() + Math.max(LEAST_UNEXPLAINED_MILLIS, slowestMillis));
+    return awaitVerdicts(seq, host.nowMillis() + Math.max(LEAST_UNEXPLAINED_MILLIS, slowestMillis));
   }
 
   private boolean mayAnswerEarly(long endSeq, long unjudgedRows, Terms terms) {
@@ -78,7 +77,8 @@ final class Acknowledgements {
 
   private boolean isAnyNodeDown() {
     Cluster cluster = ledger.state().cluster();
-    return cluster.members().keySet().stream().anyMatch(node -> !cluster.isUp(node) && !cluster.isRetired(node));
+    return cluster.members().keySet().stream()
+        .anyMatch(node -> !cluster.isUp(node) && !cluster.isRetired(node));
   }
 
   /** Null if the row before this number is readable, or in the tail. */

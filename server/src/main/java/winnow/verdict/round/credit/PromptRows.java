@@ -7,8 +7,8 @@ import winnow.base.host.Setting;
 import winnow.cluster.ledger.Member;
 
 /**
- * How many rows the shards are expected to judge in the promised time. All of them may be old
- * keys, so as a rule they are as few as the shards could read from their disks in time.
+ * How many rows the shards are expected to judge in the promised time. All of them may be old keys,
+ * so as a rule they are as few as the shards could read from their disks in time.
  *
  * <p>In a small cluster that is less than a fast load has under way. But an old key in the page
  * cache costs only about eight new ones. So while every node finds its indexes there, the limit is
