@@ -14,6 +14,6 @@ and judges up to the first gap before it asks for more. The bound is a hint, whi
 
 **Not chosen.** Limiting rounds by the smallest heap would not help with a round that is already in the ledger, or a node that restarts with less memory.
 
-**Cost.** Such a round waits up to 2.75 s before shards ask, and its keys are read once for each copy of each range.
-On one shared node, the tester of this fix (a model) finished 12 to 20 COPYs with 12 MB of keys in 30 s, against 47 to 60 on 0.6.0. Small INSERTs beside them took up to 3.9 s.
+**Cost.** Such a round's keys are read once for each copy of each range. At first it also [waited up to 2.75 s](shards-wait-for-withheld-keys.md) before shards asked.
+On one shared node, the tester of this fix (a model) then finished 12 to 20 COPYs with 12 MB of keys in 30 s, against 47 to 60 on 0.6.0. Small INSERTs beside them took up to 3.9 s.
 A transaction that shows in parts now puts at most 8 MiB of keys into a round, and not 32.

@@ -6,7 +6,9 @@ import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.sim.SimNode;
 
@@ -45,6 +47,20 @@ class LargeRoundTest {
     node.start();
 
     verify();
+  }
+
+  /** With no direct nodes, keys take two hops. */
+  @ParameterizedTest
+  @CsvSource({"1,1,32", "3,12,32", "9,1,0"})
+  void shardsDoNotWaitForKeysThatNoHolderWillSend(int nodes, int slices, int directNodes) {
+    Court other = new Court(5, nodes, "judge.inboxBytes=65536", "judge.directNodes=" + directNodes);
+    List<String> keys = IntStream.range(0, ROWS / 4).mapToObj(LargeRoundTest::key).toList();
+    other.number(other.createTable("t"), Lists.partition(keys, keys.size() / slices));
+
+    other.world.runFor(500);
+
+    assertThat(other.world.nodes()).allMatch(node -> other.keysOn(node) > 0, "has judged keys");
+    other.verify();
   }
 
   private void verify() {

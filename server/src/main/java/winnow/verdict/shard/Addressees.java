@@ -50,6 +50,10 @@ record Addressees(int[] nodes, SortedMap<Integer, Long> copiesByCrew) {
     List<Part> parts = new ArrayList<>();
     copiesByCrew.forEach(
         (crew, copies) -> byCrew.get(crew).forEach(pack -> parts.add(new Part(copies, pack))));
-    return new Consignment(nodes, round.number(), slice, parts);
+    return new Consignment(nodes, round.number(), slice, parts, false);
+  }
+
+  Consignment withhold(Round round, int slice) {
+    return new Consignment(nodes, round.number(), slice, List.of(), true);
   }
 }

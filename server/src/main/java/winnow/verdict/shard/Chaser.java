@@ -64,7 +64,8 @@ final class Chaser {
     chases.headMap(head.round.firstSeq()).clear();
     long dueBefore = context.now() - inbox.overdueMillis();
     for (Arrivals arrivals : inbox.from(head)) {
-      if (arrivals.seenMillis > dueBefore || (arrivals != head && !inbox.hasRoom())) {
+      boolean due = arrivals.seenMillis <= dueBefore || arrivals.isAnyWithheld();
+      if (!due || (arrivals != head && !inbox.hasRoom())) {
         return;
       }
       RangeKeys keys = arrivals.keysOf(range);

@@ -33,8 +33,9 @@ final class Messages {
    * says which of those ranges have none.
    *
    * @param slice its position in the round
+   * @param withheld whether it only says that the keys are too many to send, and must be asked for
    */
-  record Delivery(long round, int slice, List<Part> parts) {
+  record Delivery(long round, int slice, List<Part> parts, boolean withheld) {
     long sizeBytes() {
       long bytes = 64;
       for (Part part : parts) {
@@ -45,9 +46,9 @@ final class Messages {
   }
 
   /** The deliveries of one slice for up to 64 nodes of one column, with each key once. */
-  record Consignment(int[] nodes, long round, int slice, List<Part> parts) {
+  record Consignment(int[] nodes, long round, int slice, List<Part> parts, boolean withheld) {
     Delivery toDelivery() {
-      return new Delivery(round, slice, parts);
+      return new Delivery(round, slice, parts, withheld);
     }
 
     long sizeBytes() {
@@ -57,7 +58,7 @@ final class Messages {
     List<Consignment> byNode() {
       List<Consignment> each = new ArrayList<>(nodes.length);
       for (int node : nodes) {
-        each.add(new Consignment(new int[] {node}, round, slice, new ArrayList<>()));
+        each.add(new Consignment(new int[] {node}, round, slice, new ArrayList<>(), withheld));
       }
       for (Part part : parts) {
         Part own = new Part(1, part.pack);

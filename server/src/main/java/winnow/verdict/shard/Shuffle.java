@@ -6,11 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
+import winnow.base.row.SqlState;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
@@ -220,33 +223,38 @@ final class Shuffle {
       }
       var split = splitter.split(state, slice, extent, bill.layout, allowance);
       if (split.state() == Future.State.SUCCESS) {
-        consign(bill.round, ofSlice, split.resultNow(), ready);
+        consign(ofSlice, item -> item.to.consign(bill.round, item.slice, split.resultNow()), ready);
       } else {
         Callbacks.on(
             loop,
             split,
-            byCrew -> {
-              Map<Integer, List<Consignment>> late = new TreeMap<>();
-              consign(bill.round, ofSlice, byCrew, late);
-              router.post(context.ledger().state(), late);
-            },
-            failure ->
-                LOG.warn("cannot send the keys of extent {}: {}", extent.id(), failure.toString()));
+            byCrew -> post(ofSlice, item -> item.to.consign(bill.round, item.slice, byCrew)),
+            failure -> {
+              if (failure.state().equals(SqlState.LIMIT_EXCEEDED)
+                  && ClusterLevel.current() > ClusterLevel.FIRST) {
+                post(ofSlice, item -> item.to.withhold(bill.round, item.slice));
+              } else {
+                LOG.warn("cannot send the keys of extent {}: {}", extent.id(), failure.toString());
+              }
+            });
       }
     }
     router.post(state, ready);
   }
 
+  private void post(List<Item> items, Function<Item, Consignment> contents) {
+    Map<Integer, List<Consignment>> byHop = new TreeMap<>();
+    consign(items, contents, byHop);
+    router.post(context.ledger().state(), byHop);
+  }
+
   private void consign(
-      Round round,
       List<Item> items,
-      List<List<byte[]>> byCrew,
+      Function<Item, Consignment> contents,
       Map<Integer, List<Consignment>> byHop) {
     for (Item item : items) {
       item.sentTo(hopOf(item));
-      byHop
-          .computeIfAbsent(item.corner, _ -> new ArrayList<>())
-          .add(item.to.consign(round, item.slice, byCrew));
+      byHop.computeIfAbsent(item.corner, _ -> new ArrayList<>()).add(contents.apply(item));
     }
   }
 

@@ -46,6 +46,7 @@ final class SliceInbox {
     private final Map<Integer, RangeKeys> own = new HashMap<>();
 
     private final BitSet delivered = new BitSet();
+    private boolean anyWithheld;
     private long heldBytes;
     private long sentMillis;
 
@@ -76,6 +77,11 @@ final class SliceInbox {
       return awaits(slice) && round.number() > lastRefusedRound;
     }
 
+    /** Whether a holder has said that it will not send one of the slices. */
+    boolean isAnyWithheld() {
+      return anyWithheld;
+    }
+
     /** Whether the inbox still has it. No keys may be added otherwise. */
     boolean isKept() {
       return rounds.get(round.firstSeq()) == this;
@@ -86,6 +92,10 @@ final class SliceInbox {
         return;
       }
       delivered.set(delivery.slice());
+      if (delivery.withheld()) {
+        anyWithheld = true;
+        return;
+      }
       Round.Slice slice = round.slices().get(delivery.slice());
       ObjIntConsumer<HeldKeys> keep =
           (keys, range) ->
