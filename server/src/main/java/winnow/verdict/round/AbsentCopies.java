@@ -16,9 +16,9 @@ import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Round;
 
 /**
- * On the leader, knows which copies of key shards cannot answer: those whose node is down, does not
- * respond, or says so. A copy that is merely slow is waited for, but a minority of nodes only for
- * so long that rows still show in time. For one loop.
+ * On the leader, knows which copies of key shards cannot answer: those whose node is down, or says
+ * so. Time alone excuses only a minority of the nodes, and only because rows must show in time
+ * without those. For one loop.
  */
 final class AbsentCopies {
   private static final long CALL_MILLIS = 2000;
@@ -41,10 +41,19 @@ final class AbsentCopies {
 
   private record Copy(int node, long hashFrom, long hashTo) {}
 
+  private enum Reply {
+    AWAITED,
+    DECLINED,
+    SILENT
+  }
+
   private static final class Inquiry {
     boolean asking;
-    boolean absent;
-    long askedMillis;
+    boolean declined;
+
+    /** When the first question was asked that has had no reply. */
+    long silentSinceMillis = Long.MAX_VALUE;
+
     long repliedMillis = Long.MIN_VALUE / 2;
   }
 
@@ -73,18 +82,23 @@ final class AbsentCopies {
     }
     others.remove(node);
     boolean mayGoOn = !wait.disputed && areAtMostHalf(others, state.cluster());
+    Set<Integer> silent = new HashSet<>();
     boolean all = true;
     for (int other : others) {
       if (state.cluster().isUp(other)) {
         Copy copy = new Copy(other, range.from(), range.to());
-        boolean absent = isAbsent(copy, round, wait);
-        if (!absent && mayGoOn && wait.millis > VERDICT_MILLIS) {
-          overdue.add(copy);
+        Reply reply = inquire(copy, round, wait);
+        if (reply == Reply.SILENT) {
+          silent.add(other);
+        } else if (reply == Reply.AWAITED) {
+          if (mayGoOn && wait.millis > VERDICT_MILLIS) {
+            overdue.add(copy);
+          }
+          all &= mayGoOn && overdue.contains(copy);
         }
-        all &= absent || (mayGoOn && overdue.contains(copy));
       }
     }
-    return all;
+    return all && areAtMostHalf(silent, state.cluster());
   }
 
   /** Nodes that are leaving may still hold copies, but do not count against the rest. */
@@ -104,37 +118,47 @@ final class AbsentCopies {
   /** Forgets the replies that no longer hold, and the ranges that are gone. */
   void prune(KeyMap map) {
     overdue.removeIf(copy -> map.exactly(copy.hashFrom, copy.hashTo) == null);
-    inquiries.values().removeIf(inquiry -> !inquiry.asking && ageMillis(inquiry) > ABSENT_MILLIS);
+    inquiries.values().removeIf(this::isStale);
   }
 
-  private boolean isAbsent(Copy copy, Round round, Wait wait) {
-    Inquiry known = inquiries.get(copy);
-    boolean absent = known != null && showsAbsence(known, wait.disputed);
+  private boolean isStale(Inquiry inquiry) {
+    return !inquiry.asking && ageMillis(inquiry) > ABSENT_MILLIS;
+  }
+
+  private Reply inquire(Copy copy, Round round, Wait wait) {
+    Inquiry known = inquiries.computeIfPresent(copy, (_, old) -> isStale(old) ? null : old);
+    Reply reply = known == null ? Reply.AWAITED : replyTo(known, wait.disputed);
     boolean due = known == null || (!known.asking && ageMillis(known) > ASK_AGAIN_MILLIS);
-    if (due && (wait.late || absent)) {
+    if (due && (wait.late || reply != Reply.AWAITED)) {
       ask(copy, round, inquiries.computeIfAbsent(copy, _ -> new Inquiry()));
     }
-    return absent;
+    return reply;
   }
 
-  private boolean showsAbsence(Inquiry inquiry, boolean disputed) {
-    return inquiry.absent
-        ? inquiry.asking || ageMillis(inquiry) <= ABSENT_MILLIS
-        : inquiry.asking && !disputed && host.nowMillis() - inquiry.askedMillis > RESPONSE_MILLIS;
+  /** A call that fails at once, as when a connection is reset, only begins a silence. */
+  private Reply replyTo(Inquiry inquiry, boolean disputed) {
+    if (inquiry.declined) {
+      return Reply.DECLINED;
+    }
+    long untilMillis = inquiry.asking ? host.nowMillis() : inquiry.repliedMillis;
+    long limitMillis = disputed ? CALL_MILLIS : RESPONSE_MILLIS;
+    return inquiry.silentSinceMillis < untilMillis - limitMillis ? Reply.SILENT : Reply.AWAITED;
   }
 
   private void ask(Copy copy, Round round, Inquiry inquiry) {
     inquiry.asking = true;
-    inquiry.askedMillis = host.nowMillis();
+    inquiry.silentSinceMillis = Math.min(inquiry.silentSinceMillis, host.nowMillis());
     var question = new WillAnswer(round.firstSeq(), copy.hashFrom, copy.hashTo);
     host.network()
         .call(copy.node, question, host.patience().millis(CALL_MILLIS))
-        .exceptionally(_ -> false)
-        .thenAcceptAsync(
-            answers -> {
+        .whenCompleteAsync(
+            (answers, failure) -> {
               inquiry.asking = false;
-              inquiry.absent = !answers;
+              inquiry.declined = failure == null && !answers;
               inquiry.repliedMillis = host.nowMillis();
+              if (failure == null) {
+                inquiry.silentSinceMillis = Long.MAX_VALUE;
+              }
             },
             loop);
   }
