@@ -19,8 +19,14 @@ A time limit on the second answer was not chosen, since a faulty copy may well b
 The wait at first had no end, which [stopped healthy clusters](second-copy-holds-the-watermark.md).
 
 **Still open.** While only one copy of a range can answer, its wrong verdict is committed. Waiting for a second would stop the watermark meanwhile.
-A look-up by key takes the first copy's answer, so bad memory there makes it miss a row. No fix was tried for either.
-`WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` and `aLookUpFindsTheKeys…` show them.
+`WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` shows it. A copy now [checks its filter and new entries](bad-memory-hides-a-key.md), but that does not cover a verdict that goes wrong after the search.
+These other checks were weighed, and not built:
+
+| Check | Why it does not close the gap |
+|---|---|
+| Judge the round twice | Both passes use the same memory. |
+| Have another node compare each loser with its winner's raw row | It would save unique rows, and pass that test. But a duplicate that is called new names no row to compare. |
+| Search the raw rows for each new key | That is a rebuild of the range, which reads every table's keys and breaks the 5 s. |
 
 With all fixes up to b661075b, `winnow bench --rate 3M --keys random --rows 90M` shows no cost beyond its noise. The versions took turns on 32 cores, and every checked answer was right.
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.KnownBug;
@@ -23,6 +24,12 @@ import winnow.verdict.round.Report.Verdict;
 
 /** One copy of the first range calls a new key a duplicate. Node 1 leads. */
 class WrongVerdictTest {
+  enum Spoiled {
+    RECENT_KEYS,
+    BITS_OF_THE_FILTER,
+    WHOLE_FILTER
+  }
+
   private final Court court = new Court(8, 3);
   private final long table = court.createTable("t");
   private long othersMillis = 200;
@@ -185,21 +192,45 @@ class WrongVerdictTest {
     KnownBug.shows("but was: 1L", () -> assertThat(lost).as("unique rows excluded").isZero());
   }
 
-  @Test
-  void aLookUpFindsTheKeysThatOneCopyHasForgotten() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void aLookUpFindsTheKeysThatOneCopyHasForgotten(Spoiled part) throws Exception {
     SimNode wrong = court.world.member(2);
     numberNewKeys();
     court.world.runFor(200);
     List<String> keys = keys("new");
     assertThat(court.found(wrong, table, keys)).isEqualTo(keys.size());
 
-    for (KeyIndex index : court.indexesOn(wrong)) {
-      BadMemory.spoilRecentKeys(index);
-    }
+    spoilMemory(court, wrong, part);
 
     assertThat(court.found(court.world.member(3), table, keys)).isEqualTo(keys.size());
-    long found = court.found(wrong, table, keys);
-    KnownBug.shows("keys found", () -> assertThat(found).as("keys found").isEqualTo(keys.size()));
+    assertThat(court.found(wrong, table, keys)).isEqualTo(keys.size());
+    court.verifyEveryCopyJudges(table);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theOnlyCopyTakesNoKeyThatItHasForgottenForNew(Spoiled part) throws Exception {
+    Court alone = new Court(8, 1);
+    long only = alone.createTable("t");
+    alone.number(only, List.of(keys("new")));
+    alone.world.runFor(200);
+    spoilMemory(alone, alone.world.member(1), part);
+
+    alone.number(only, List.of(keys("new")));
+
+    alone.verify();
+    assertThat(alone.state().order().excluded()).isEqualTo(keys("new").size());
+  }
+
+  private static void spoilMemory(Court court, SimNode node, Spoiled part) throws Exception {
+    for (KeyIndex index : court.indexesOn(node)) {
+      if (part == Spoiled.RECENT_KEYS) {
+        BadMemory.spoilRecentKeys(index);
+      } else {
+        BadMemory.spoilFilter(index, part == Spoiled.WHOLE_FILTER);
+      }
+    }
   }
 
   private void verifyExcluded() {

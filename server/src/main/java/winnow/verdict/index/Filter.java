@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It is never stored: words keep the order of fingerprints, so one sequential pass over the
  * checksummed runs builds it at any size. It is built a part at a time, so a new size never needs
  * room for two filters. A part that is not built yet lets everything pass.
+ *
+ * <p>A bit that bad memory clears would hide a key. So the top bit of a block's first word makes
+ * the number of its set bits odd, which neither one flipped bit nor a wiped block keeps.
  */
 final class Filter {
   /** At 2 GB a part is then under half a region of the collector, or it would take a whole one. */
@@ -25,6 +28,8 @@ final class Filter {
   private static final int BLOCK_WORDS = 4;
   private static final int MAX_PROBES = 2 * BLOCK_WORDS;
   private static final long ALL_PROBES = (1L << MAX_PROBES) - 1;
+
+  private static final long PARITY_BIT = Long.MIN_VALUE;
 
   /** With an array's header, these keep a large part's blocks from straddling cache lines. */
   private static final int SKIPPED_WORDS = 2;
@@ -57,6 +62,9 @@ final class Filter {
       arena = onHeap ? null : Arena.ofShared();
       words = arena == null ? LongBuffer.allocate(count) : allocate(arena, count);
       probes = (1L << whole.probes) - 1;
+      for (int block = SKIPPED_WORDS; block < count; block += BLOCK_WORDS) {
+        words.put(block, PARITY_BIT);
+      }
     }
 
     /** The words start as far into a block as those of an array do. */
@@ -83,7 +91,28 @@ final class Filter {
     /** Adds the fingerprint, and tells whether it may have been there already. */
     private boolean add(long fingerprint, int block) {
       long bits = RunEntry.scatter(fingerprint);
-      return (probes == ALL_PROBES ? setAll(block, bits) : setSome(block, bits)) == 0;
+      check(block);
+      long added = probes == ALL_PROBES ? setAll(block, bits) : setSome(block, bits);
+      words.put(block, words.get(block) ^ (PARITY_BIT * (parity(block) ^ 1)));
+      return added == 0;
+    }
+
+    private void check(int block) {
+      if (parity(block) == 0) {
+        throw Damage.inMemory("filter");
+      }
+    }
+
+    private int parity(int block) {
+      long folded =
+          words.get(block) ^ words.get(block + 1) ^ words.get(block + 2) ^ words.get(block + 3);
+      return Long.bitCount(folded) & 1;
+    }
+
+    /** The bits of a word that are not set, other than a parity bit. */
+    private static long unset(int word, long value) {
+      long parityBit = (((word - SKIPPED_WORDS) & (BLOCK_WORDS - 1)) - 1L) & PARITY_BIT;
+      return ~(value | parityBit);
     }
 
     private long setAll(int block, long bits) {
@@ -104,15 +133,17 @@ final class Filter {
     private long set(int word, long mask) {
       long before = words.get(word);
       words.put(word, before | mask);
-      return mask & ~before;
+      return mask & unset(word, before);
     }
 
     boolean mayContain(long fingerprint) {
       int block = block(fingerprint);
       long bits = RunEntry.scatter(fingerprint);
+      check(block);
       long missing = 0;
       for (int i = 0; i < BLOCK_WORDS; i++) {
-        missing |= mask(bits, i) & ~words.get(block + word(bits, i));
+        int word = block + word(bits, i);
+        missing |= mask(bits, i) & unset(word, words.get(word));
       }
       return missing == 0;
     }

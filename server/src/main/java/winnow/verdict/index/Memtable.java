@@ -5,7 +5,8 @@ import java.util.Arrays;
 /**
  * The entries that are in no run yet, in buckets that keep the order of fingerprints. An entry is
  * appended to its bucket, which waits for no read from memory. A search scans one bucket, but only
- * the few keys that pass the filter need one.
+ * the few keys that pass the filter need one. A bucket is checked against its sum whenever it is read, since
+ * an entry that bad memory has changed would hide its key.
  */
 final class Memtable {
   private static final int BUCKET_SLOTS = 256;
@@ -17,6 +18,7 @@ final class Memtable {
 
   private final long[] slots;
   private final char[] sizes;
+  private final long[] sums;
   private int count;
   private boolean full;
 
@@ -26,6 +28,7 @@ final class Memtable {
   Memtable(int bytes) {
     sizes = new char[Math.max(1, bytes / MIN_BYTES)];
     slots = new long[sizes.length * STRIDE];
+    sums = new long[sizes.length];
   }
 
   /** The size at which so many entries are unlikely to fill any bucket. */
@@ -46,7 +49,7 @@ final class Memtable {
   }
 
   void add(long entry) {
-    slots[take(RunEntry.fingerprint(entry))] = entry;
+    put(take(RunEntry.fingerprint(entry)), entry);
   }
 
   /** Takes the slot for an entry, which must be {@link #set} before the table is read. */
@@ -66,7 +69,7 @@ final class Memtable {
     }
     touched = read;
     for (int i = 0; i < entryCount; i++) {
-      slots[taken[i]] = entries[i];
+      put(taken[i], entries[i]);
     }
   }
 
@@ -82,6 +85,7 @@ final class Memtable {
 
   void nominate(long fingerprint, int key, Nominations into) {
     int bucket = bucket(fingerprint);
+    check(bucket);
     for (int slot = bucket * STRIDE, end = slot + sizes[bucket]; slot < end; slot++) {
       if (RunEntry.fingerprint(slots[slot]) == fingerprint) {
         into.add(RunEntry.page(slots[slot]), key);
@@ -92,6 +96,7 @@ final class Memtable {
   /** Adds the fingerprints {@code [from, to)}. */
   void addTo(Filter.Part filter, long from, long to) {
     for (int bucket = bucket(from); bucket <= bucket(to - 1); bucket++) {
+      check(bucket);
       for (int slot = bucket * STRIDE, end = slot + sizes[bucket]; slot < end; slot++) {
         long fingerprint = RunEntry.fingerprint(slots[slot]);
         if (from <= fingerprint && fingerprint < to) {
@@ -103,6 +108,9 @@ final class Memtable {
 
   /** The entries in order. Nothing may be added while they are read. */
   Entries sorted() {
+    for (int bucket = 0; bucket < sizes.length; bucket++) {
+      check(bucket);
+    }
     int[] starts = new int[BUCKET_SLOTS + 1];
     return new Entries() {
       private int bucket;
@@ -121,8 +129,31 @@ final class Memtable {
 
   void clear() {
     Arrays.fill(sizes, (char) 0);
+    Arrays.fill(sums, 0);
     count = 0;
     full = false;
+  }
+
+  private void put(int slot, long entry) {
+    slots[slot] = entry;
+    sums[slot / STRIDE] += summand(entry);
+  }
+
+  private void check(int bucket) {
+    long sum = 0;
+    int first = bucket * STRIDE;
+    for (int slot = first, end = first + Math.min(sizes[bucket], STRIDE); slot < end; slot++) {
+      sum += summand(slots[slot]);
+    }
+    if (sum != sums[bucket] || sizes[bucket] > BUCKET_SLOTS) {
+      throw Damage.inMemory("table of new entries");
+    }
+  }
+
+  /** Mixed, or the same flip in several entries could cancel out. */
+  private static long summand(long entry) {
+    long spread = (entry ^ (entry >>> Integer.SIZE)) * 0x9E3779B97F4A7C15L;
+    return spread ^ (spread >>> Integer.SIZE);
   }
 
   /** A counting sort by the fingerprints' next bits leaves little for an insertion sort to do. */
