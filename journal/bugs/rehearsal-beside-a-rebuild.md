@@ -1,11 +1,14 @@
-# Nodes rehearse while the key index is rebuilt
+# Nodes rehearsed while the key index was rebuilt
 
-Open. It costs time, and no answer.
+**Found by** `winnow promises`, which deleted every copy of the key index on [40 nodes that shared 12 cores](../amendments.md#under-faults), with 20 million rows.
 
-**How it showed.** `winnow promises` deleted every copy of the key index on [40 nodes that shared 12 cores](../amendments.md#under-faults), with 20 million rows.
-The watermark had stood for 193 s when the check gave up. The cluster then recovered by itself, and no other check failed. Five nodes on six cores took 85 s for 15 million rows.
+**How it showed.** The watermark had stood for 193 s when the check gave up. The cluster then recovered by itself, and no other check failed.
 
-**Likely cause.** No rows are numbered during such a rebuild, so each node took itself to be idle. All 41 rehearsed until their budget of 40 s of processor time was spent.
-How much of the delay that explains was not measured.
+**Cause.** No rows are numbered during such a rebuild, so each node took itself to be idle. All 41 rehearsed until their budget of 40 s of processor time was spent.
+That is 137 s of those 12 cores, although the budget counts a node's other work too.
 
-**Not done.** A rehearsal should not begin while rows await their verdicts.
+**Fix.** No rehearsal begins while a round awaits its verdicts. One that has begun ends once rounds have waited for 2 s.
+
+**Test.** `RehearsalTest.noneBeginsWhileRowsAwaitTheirVerdicts`. The run on 40 nodes was not repeated.
+
+**Cost.** A node whose rehearsal ends that way warms up on real rows.

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.KnownBug;
 import winnow.sim.SimNode;
 
 class RebuildTest {
@@ -31,5 +33,28 @@ class RebuildTest {
     court.world.runUntil(() -> court.state().order().uncovered().isEmpty(), 5_000);
     court.verify();
     assertThat(court.losers()).isEqualTo((long) extents * rounds - (extents + rounds - 1) + 3);
+  }
+
+  @Test
+  void aLostIndexIsRebuiltWithoutReadingEveryKeyForEachRange() {
+    Court court = new Court(16, 10);
+    long table = court.createTable("t");
+    court.stream(table, 1000, 200);
+    court.verify();
+    for (SimNode node : court.world.nodes()) {
+      node.kill();
+      Court.indexFiles(node).forEach(node.disk()::lose);
+    }
+    long before = court.keysRead();
+    court.world.nodes().forEach(SimNode::start);
+
+    court.number(table, List.of(List.of("last")));
+    court.verify();
+
+    long reads = (court.keysRead() - before) / court.state().watermark();
+    int copies = court.state().cluster().copies();
+    KnownBug.shows(
+        "reads of each key",
+        () -> assertThat(reads).as("reads of each key").isLessThanOrEqualTo(copies));
   }
 }

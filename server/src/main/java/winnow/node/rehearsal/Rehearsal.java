@@ -17,6 +17,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Machine;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.Order;
 import winnow.cluster.overlay.Routes;
 import winnow.door.session.Session;
 import winnow.query.exec.Execution;
@@ -51,6 +52,9 @@ public final class Rehearsal {
   /** A few rows are someone trying the cluster out, and not yet its load. */
   private static final long TRIAL_ROWS = 100;
 
+  /** No more rows are numbered while a key index is rebuilt, but the cores are not idle then. */
+  private static final long STANDSTILL_MILLIS = 2000;
+
   /**
    * With these, a node of a small cluster rehearses too: its heaviest feed is as late as its code
    * is cold.
@@ -62,6 +66,7 @@ public final class Rehearsal {
   private final CompletableFuture<String> ended = new CompletableFuture<>();
   private volatile boolean running;
   private boolean begun;
+  private long looksWithRowsWaiting;
 
   Rehearsal(Host host, Path nodeFolder) {
     this.host = host;
@@ -86,8 +91,14 @@ public final class Rehearsal {
   }
 
   private void watch(Loop loop, Ledger ledger, Routes routes, long numbered) {
-    if (ledger.state().order().numbered() - numbered > TRIAL_ROWS) {
+    Order order = ledger.state().order();
+    looksWithRowsWaiting = order.uncovered().isEmpty() ? 0 : looksWithRowsWaiting + 1;
+    if (order.numbered() - numbered > TRIAL_ROWS) {
       ended.complete("rows have come");
+    } else if (looksWithRowsWaiting > 0) {
+      if (begun && looksWithRowsWaiting * WATCH_MILLIS > STANDSTILL_MILLIS) {
+        ended.complete("rows waited for their verdicts");
+      }
     } else if (!begun && (!routes.isDirect() || hasCoresToSpare())) {
       begun = true;
       running = true;

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.pcollections.TreePMap;
-import winnow.KnownBug;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Loop;
 import winnow.base.host.Machine;
@@ -120,7 +119,7 @@ class RehearsalTest {
         Thread.sleep(10);
       }
 
-      KnownBug.shows("rehearsing", () -> assertThat(atFirst).as("rehearsing").isZero());
+      assertThat(atFirst).as("rehearsing").isZero();
     }
   }
 
