@@ -28,6 +28,7 @@ import winnow.verdict.round.Outvoted;
 import winnow.verdict.round.Report;
 import winnow.verdict.round.Reports;
 import winnow.verdict.round.Sequencer;
+import winnow.verdict.round.WillAnswer;
 
 /** The leader's side of rounds, with the reports of writers and key shards written out. */
 class SequencerTest {
@@ -47,6 +48,11 @@ class SequencerTest {
                     Outvoted.class,
                     Runnable::run,
                     (_, _) -> CompletableFuture.completedFuture(outvoted.add(host.id())));
+            host.network()
+                .serve(
+                    WillAnswer.class,
+                    Runnable::run,
+                    (_, _) -> CompletableFuture.completedFuture(false));
           });
   private final long table;
   private final long extent;
