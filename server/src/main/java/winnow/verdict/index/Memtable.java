@@ -5,8 +5,8 @@ import java.util.Arrays;
 /**
  * The entries that are in no run yet, in buckets that keep the order of fingerprints. An entry is
  * appended to its bucket, which waits for no read from memory. A search scans one bucket, but only
- * the few keys that pass the filter need one. A bucket is checked against its sum whenever it is read, since
- * an entry that bad memory has changed would hide its key.
+ * the few keys that pass the filter need one. A bucket is checked against its sum whenever it is
+ * read, since an entry that bad memory has changed would hide its key.
  */
 final class Memtable {
   private static final int BUCKET_SLOTS = 256;
