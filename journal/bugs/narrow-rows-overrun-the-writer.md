@@ -18,6 +18,6 @@ the node's memory is waiting.
 Each kept to its own quarter. Now a piece also claims that part of the writes' pool which it counts for, so all commits share one quarter and take turns.
 `NarrowRowsTest.severalSuchCommitsShareTheNode` shows it. A piece that finds no room for 30 s fails, as one of wide rows always did.
 Both fixes went with the pieces: [large transactions](../large-transactions.md) now share half of the writer's window.
-Transactions of up to 16 MiB are not counted, so several of those with narrow rows can still overload the writer.
-Of four with 1.9 million rows each, three were refused whole with `57P03`. A large commit beside them could get `40003`, which was not tried.
-`NarrowRowsTest.severalSmallerCommits…` shows the refusals, and is expected to fail.
+
+**Smaller commits** were still refused: of four with 1.9 million rows each, three got `57P03`. The limit is there to guard the heap, but counted each as 120 MB.
+It now counts the bytes that the waiting writes hold. The test is `NarrowRowsTest.severalSmallerCommits…`.

@@ -20,7 +20,9 @@ In a flood, each writer also sent all that its window allowed, and a round's mes
 **Attempts.** With the first three parts alone, the flood still stopped the watermark for 5.3 s with two seeds of eight, and for 5.4 s with a first window of 1 MiB. Now it is 3.9 s at worst, over 16 seeds.
 A twentieth of the keys took 106 entries a second for 100,000 rows a second on five nodes, where `SmallStatementsTest` allows under 100.
 
-**Cost.** COSTS
+**Cost.** On 120 simulated nodes, a small statement is acknowledged after 217 ms at the median, where 0.6.0 took 17. It is readable 9 ms later, not 170.
+A connection that awaits each statement is that much slower there. Three real nodes on three busy cores loaded 195,000 rows a second against 209,000, in one run each, which is within the noise.
+The top rate of a quiet machine was not measured, and probably falls.
 
 **Open.** An early answer is still a forecast, and two are left in clusters of up to 16 nodes.
 
