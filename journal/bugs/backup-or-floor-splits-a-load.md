@@ -12,6 +12,8 @@ Waiting alone would never end beside loads that overlap. So once the oldest has 
 
 **Cost.** A backup or export waits for loads, and large loads can wait for each other meanwhile. Rows of a span expire as late as its last.
 
-**Still open.** Loads from before FINALIZE have no span, so a floor can split those (`BackupBeforeFinalizingTest.aFloorSplitsNoLoad…`, expected to fail). Their segments look like any others, and at level 1 an entry must have 0.6.0's effect. `restore --table` numbers rows anew, and drops the spans too.
+**Still open.** Loads from before FINALIZE have no span, so a floor can split those (`BackupBeforeFinalizingTest.aFloorSplitsNoLoad…`, expected to fail). Their segments look like any others, and at level 1 an entry must have 0.6.0's effect.
+
+**`restore --table`** numbers rows anew, and dropped the spans. Its rows now expire only all together (`RenumberedRows`). Carrying the spans over would not do: a backup has none for a dropped table or for expired rows, and the new rounds can cut small transactions too.
 
 **Test.** `WholeLoadsTest`.

@@ -77,6 +77,16 @@ class WholeLoadsTest {
   }
 
   @Test
+  void aFloorKeepsAllRowsThatARestoreHasNumberedAnew() throws Exception {
+    beginLoad().get();
+    assertThat(backedUpRows()).isEqualTo(ROWS);
+    execute(db, "DROP TABLE t");
+    assertThat(Commands.run(node.endpoints(), "restore", dir.resolve("backup"), "--table=t"))
+        .endsWith("exit 0");
+    assertExpiresWhole();
+  }
+
+  @Test
   void aBackupEndsBesideLoadsThatOverlapWithoutAPause() throws Exception {
     beginLoad();
     AtomicBoolean saved = new AtomicBoolean();
@@ -98,7 +108,8 @@ class WholeLoadsTest {
   }
 
   private void assertExpiresWhole() throws SQLException {
-    execute(db, "ALTER TABLE t EXPIRE BEFORE " + ROWS * 3 / 4);
+    long first = number(db, "SELECT min(_seq) FROM t");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + (first + ROWS * 3 / 4));
     assertThat(number(db, COUNT)).isEqualTo(ROWS);
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
     assertThat(number(db, COUNT)).isZero();

@@ -38,6 +38,7 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.RowHold;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.RenumberedRows;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.UnsavedKeys;
 import winnow.cluster.time.AgreedTime;
@@ -335,9 +336,12 @@ public final class Procedures {
 
   /** Records that a table has all the rows of a saved one, for a restore that is run again. */
   private long noteOrigin(String name, String origin) {
-    String property = originOf(session.table(name));
-    return WinnowException.await(
-        node.ledger().propose(new CatalogCommand.SetProperty(property, origin)));
+    Table table = session.table(name);
+    String end = Long.toString(node.ledger().state().watermark());
+    return commit(
+        Stream.of(
+            new CatalogCommand.SetProperty(RenumberedRows.endProperty(table.id()), end),
+            new CatalogCommand.SetProperty(originOf(table), origin)));
   }
 
   private boolean hasOrigin(String name, String origin) {

@@ -17,6 +17,7 @@ import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.View;
 import winnow.cluster.ledger.catalog.CatalogObjects;
 import winnow.cluster.ledger.catalog.LoadSpans;
+import winnow.cluster.ledger.catalog.RenumberedRows;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.door.session.ExpiryCutOff;
 import winnow.door.session.Notice;
@@ -34,6 +35,7 @@ record Expiry(Sessions node, CatalogEdit edit) {
     while (loads.outside(seq) < seq) {
       seq = node.stamps().outsideTransactions(state.timeline(), loads.outside(seq));
     }
+    seq = RenumberedRows.outside(state.catalog().properties(), table.id(), seq);
     // The rows that a table was made with are numbered before it shows.
     return seq < objects.past().of(table.id()).firstWatermark() ? 0 : seq;
   }
