@@ -110,6 +110,11 @@ final class KeptGroups {
   /** Runs that add up to the asked groups, at a watermark that the asker takes. */
   RunStack.Pinned pin(GroupMessages.Open open) {
     long wanted = open.page().bindings().watermark();
+    if (stack.watermark() < wanted && seemsCutOff()) {
+      // Groups without a view are stepped only by their readers, and only a step clears the error.
+      var _ = step(wanted);
+      throw new WinnowException(SqlState.UNAVAILABLE, "this keeper cannot reach the newest rows");
+    }
     boolean whole = open.onKeys().equals(Expr.Literal.TRUE);
     boolean alone = readers.incrementAndGet() == 1;
     try {
@@ -128,6 +133,16 @@ final class KeptGroups {
     } finally {
       readers.decrementAndGet();
     }
+  }
+
+  /**
+   * Whether the last step found something unavailable, and a node that is up still seems out of
+   * reach. A reader is then better off with the other keeper than waiting for the same failure.
+   */
+  private boolean seemsCutOff() {
+    return error.equals(SqlState.UNAVAILABLE.code())
+        && ledger.state().cluster().active().stream()
+            .anyMatch(member -> member.up() && host.network().suspects(member.id()));
   }
 
   /** Adds a run that is only for this reader. */

@@ -1,0 +1,63 @@
+package winnow.lab.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.faults.HalfCut.awaitRows;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
+import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.Sql;
+import winnow.lab.faults.HalfCut;
+import winnow.lab.faults.Rig;
+
+@Timeout(300)
+class HalfCutConsumerTest {
+  private static final String SYMPTOM = "the wait for a message";
+
+  @Test
+  void anotherNodeTakesOverFromAConsumerThatCannotStore(@TempDir Path folder, @TempDir Path kafka)
+      throws Exception {
+    try (Broker broker = new Broker(kafka.resolve("kafka"));
+        Rig rig = HalfCut.fiveNodes(folder)) {
+      broker.createTopic("t", 1);
+      String consumer;
+      try (Connection db = rig.cluster().connect(0)) {
+        Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
+        Sql.execute(
+            db,
+            "CREATE SUBSCRIPTION s CONNECTION '%s' TOPIC 't' INTO t WITH (consumers 1)"
+                .formatted(broker.plain));
+        consumer = Sql.rows(db, "SELECT nodes FROM sys.subscriptions").getFirst();
+      }
+      int bridge = HalfCut.of(rig, consumer).bridge();
+      awaitRows(rig, bridge, "INSERT INTO t VALUES (0)", "TABLE t");
+
+      KnownBug.shows(
+          SYMPTOM,
+          () -> {
+            // Several, since another node stands in if the consumer briefly counts as down.
+            for (int id = 1; id <= 10; id++) {
+              awaitRows(rig, bridge, "SELECT 1 FROM sys.nodes WHERE up AND id = " + consumer);
+              broker.send("t", "", "{\"id\":" + id + "}");
+              broker.flush();
+              requireStored(rig, bridge, id);
+            }
+          });
+    }
+  }
+
+  private static void requireStored(Rig rig, int node, int id) {
+    long start = System.nanoTime();
+    while (awaitRows(rig, node, "SELECT count(*) FROM t WHERE id = " + id).contains("0")) {
+      assertThat(Duration.ofNanos(System.nanoTime() - start))
+          .as(SYMPTOM)
+          .isLessThan(Duration.ofSeconds(20));
+      Pause.millis(200);
+    }
+  }
+}
