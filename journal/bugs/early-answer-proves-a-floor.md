@@ -12,6 +12,9 @@ Forgetting them instead could go round for ever between two emptied nodes.
 
 That missed a leader that is given up while only paused, and commits after the new answers. So giving up also outranks its incarnation, which each voter hears before it answers again.
 
+The tester of the ledger fixes (a model) found that `give-up` then spoke of damaged logs, since nobody was listed during the new round. It now says that no voter is awaited.
+The test of a returning leader failed once by its own fault: it read "current" and the incarnation at two moments.
+
 **Test.** `EarlyAnswersTest` shows the rule on three voters. It does not stage the loss itself, which only the tester's script does.
 
 **Cost.** A full restart takes one more round of questions, about 100 ms. A voter that answers and then dies before the last one is back is now awaited.

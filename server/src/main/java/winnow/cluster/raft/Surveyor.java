@@ -395,9 +395,11 @@ final class Surveyor {
       return Absentees.NONE;
     }
     List<Absentee> absent = new ArrayList<>();
+    boolean asksAgain = false;
     for (int id : hasEnoughLogs(survey) ? survey.absent() : silent(survey)) {
       if (survey.isOutdated(id) && !unreachable.contains(id)) {
         // It is only being asked again, so no operator should give it up.
+        asksAgain = true;
         continue;
       }
       Role role = survey.isPartner(id) ? Role.PARTNER : Role.SURVEYED;
@@ -408,6 +410,9 @@ final class Surveyor {
     }
     for (String link : strangers()) {
       absent.add(new Absentee(link, "the node with the link address " + link));
+    }
+    if (absent.isEmpty() && asksAgain && hasEnoughLogs(survey)) {
+      return Absentees.NONE;
     }
     return new Absentees(
         Absentees.sqlAddress(roster.cluster(), roster.self()),

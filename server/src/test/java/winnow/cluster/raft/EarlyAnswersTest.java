@@ -28,14 +28,20 @@ class EarlyAnswersTest {
       asker.start();
       await("the wait", () -> asker.awaited().equals(List.of(name)));
 
-      asker.giveUp(name);
+      assertThat(asker.giveUp(name).describe()).doesNotContain("damage");
 
       long version = write(asker, 1);
       assertThat(other.claim().known().getOrDefault(leader.id(), Incarnation.NONE))
           .isGreaterThan(led);
       cluster.heal();
       assertThat(version(leader)).isEqualTo(version);
-      await("its vote", () -> leader.isCurrent() && leader.claim().incarnation().outranks(led));
+      await(
+          "its vote",
+          () -> {
+            LogClaim claim = leader.claim();
+            return claim.incarnation().outranks(led)
+                && claim.status().trust() == LogStatus.Trust.CURRENT;
+          });
       other.stop();
       assertThat(write(leader, 1)).isGreaterThan(version);
     }
@@ -60,7 +66,7 @@ class EarlyAnswersTest {
       early.powerOff();
 
       if (lost) {
-        asker.giveUp(ofLast.getFirst());
+        assertThat(asker.giveUp(ofLast.getFirst()).describe()).doesNotContain("damage");
       } else {
         last.start();
       }

@@ -67,10 +67,10 @@ public record PastNames(Catalog catalog, PastNames.Moment moment) {
     CatalogPast past = catalog.objects().past();
     List<Meaning> others = new ArrayList<>(past.names().from(name, 0));
     long madeAt = past.of(id).firstWatermark();
-    boolean isFirstName =
-        others.stream().anyMatch(one -> one.target() == id && one.from() == madeAt);
+    boolean isFirstName = others.stream().anyMatch(one -> one.isOpen() && one.from() == madeAt);
     others.removeIf(meaning -> meaning.isOpen() || meaning.target() == id);
     // A table that was made with rows has a meaning before it that only keeps readers out.
+    // Once the name has been freed, that may have been joined with a real one.
     if (isFirstName && !others.isEmpty() && others.getLast().until() == madeAt) {
       others.removeLast();
     }
