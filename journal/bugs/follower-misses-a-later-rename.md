@@ -9,3 +9,5 @@
 **Fix.** Only the name that the table was made with has a placeholder.
 
 **Test.** `FollowingJobsTest.aPositionOfAnEarlierTableIsRefused`.
+
+The tester of the query fixes (a model) then got the same by renaming the new table away and back, which joins the placeholder with the real meaning. After such a rename it counts as real.

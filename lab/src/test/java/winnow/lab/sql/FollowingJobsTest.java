@@ -58,6 +58,9 @@ class FollowingJobsTest {
       strings = {
         COPY + SWAP,
         COPY + "COMMIT; " + SWAP,
+        COPY
+            + SWAP
+            + "; COMMIT; ALTER TABLE t RENAME TO aside; COMMIT; ALTER TABLE aside RENAME TO t",
         COPY + "DROP TABLE t; COMMIT; ALTER TABLE next RENAME TO t",
         COPY + "ALTER TABLE t RENAME TO old; ALTER TABLE next RENAME TO t",
         "DROP TABLE t; COMMIT; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)"
@@ -115,6 +118,60 @@ class FollowingJobsTest {
 
     assertThat(rows(admin, "SELECT id FROM v")).containsExactly("2");
     assertThat(rows(admin, "SELECT id FROM v WHERE seq >= 0")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"_seq >= 1 OR id = 7", "_seq NOT BETWEEN 0 AND 0", "_seq >= 2 - 1", "_seq >= 0.5"})
+  void norOneInAnotherForm(String bound) throws SQLException {
+    String view = "CREATE OR REPLACE VIEW v AS SELECT count(*) FILTER (WHERE %s), max(_seq) FROM t";
+    execute(admin, view.formatted("true"));
+    execute(admin, view.formatted(bound));
+
+    assertThat(rows(admin, "TABLE v")).containsExactly("1|1");
+  }
+
+  @Test
+  void aPositionThatIsAnExpiredRowOfAnotherTableIsRefused() throws SQLException {
+    execute(admin, "CREATE TABLE closes (day int PRIMARY KEY); INSERT INTO closes VALUES (1)");
+    execute(admin, "INSERT INTO t VALUES (3)");
+    execute(
+        admin,
+        "CREATE VIEW v AS SELECT id FROM t WHERE _seq >= (SELECT _seq FROM closes WHERE day = 1)");
+    try (Connection member = memberWhoReads("v")) {
+      assertThat(rows(member, "TABLE v")).containsExactly("3");
+      execute(admin, "ALTER TABLE closes EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+
+      refused("72000", job, "TABLE v");
+      refused("72000", member, "TABLE v");
+    }
+  }
+
+  @Test
+  void aRefusalDoesNotDependOnRowsThatAViewHides() throws SQLException {
+    String view =
+        "CREATE OR REPLACE VIEW v AS SELECT id, _seq AS seq, (SELECT min(id) FROM t) AS total FROM t WHERE ";
+    execute(admin, view + "true");
+    execute(admin, view + "_seq >= 1");
+    execute(admin, view.replace(" v ", " w ") + "true");
+    execute(admin, view.replace(" v ", " w ") + "id < 0");
+    try (Connection member = memberWhoReads("v, w")) {
+      for (int id : new int[] {1, 7}) {
+        refused(
+            "22023",
+            member,
+            "SELECT id FROM v WHERE seq >= (SELECT count(*) FROM v WHERE id = " + id + ")");
+      }
+      refused("22023", member, "SELECT id FROM w WHERE seq >= total::numeric(2, 1)");
+      refused("22023", member, "SELECT id FROM w WHERE seq >= total::numeric(2, 2)");
+    }
+  }
+
+  private Connection memberWhoReads(String views) throws SQLException {
+    execute(admin, "CREATE ROLE member; GRANT SELECT ON " + views + " TO member");
+    Connection member = DriverManager.getConnection(job.getMetaData().getURL(), "member", "");
+    execute(member, "SET winnow.fresh = on");
+    return member;
   }
 
   @Test
@@ -221,11 +278,8 @@ class FollowingJobsTest {
     String query = " AS SELECT id FROM t WHERE _seq >= " + sought;
     execute(
         admin, "CREATE VIEW v" + query + "; CREATE VIEW behind" + query.replace("marks", "stale"));
-    execute(admin, "CREATE ROLE member; GRANT SELECT ON v, behind TO member");
 
-    try (Connection member =
-        DriverManager.getConnection(job.getMetaData().getURL(), "member", "")) {
-      execute(member, "SET winnow.fresh = on");
+    try (Connection member = memberWhoReads("v, behind")) {
       assertThat(rows(member, "TABLE v")).containsExactly("3");
       assertThatThrownBy(() -> rows(member, "TABLE behind"))
           .hasFieldOrPropertyWithValue("SQLState", "22023")

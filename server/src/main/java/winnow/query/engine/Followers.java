@@ -82,8 +82,7 @@ final class Followers {
         };
     Start start = new All(List.of(above, LowerBounds.of(condition, true)));
     if (plan instanceof Plan.Scan scan) {
-      VoidPositions voided = voidPositions.apply(scan);
-      WinnowException refusal = voided.mayExist() ? voided.refusal(firstSeq(start, scan)) : null;
+      WinnowException refusal = voidPositions.apply(scan).refusal(firstSeq(start, scan));
       if (refusal != null) {
         throw refusal;
       }

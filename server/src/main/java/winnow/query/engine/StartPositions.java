@@ -31,6 +31,12 @@ record StartPositions(Query query) {
   /** The least start above 0 that a bound's positions give. */
   long firstSeq(Bound bound, VoidPositions voided) {
     Plan source = bound.source();
+    boolean mayHaveExpired =
+        source != null
+            && Plans.scans(source).anyMatch(scan -> VoidPositions.floor(query, scan) > 0);
+    if (!voided.mayExist() && !(voided.ofTable() && mayHaveExpired)) {
+      return 0;
+    }
     // Comparing the numbers of many rows in pairs asks which came first, and follows nothing.
     boolean isPosition =
         source == null
@@ -58,9 +64,11 @@ record StartPositions(Query query) {
     Plan least =
         new Plan.Limit(new Plan.Sort(starts, List.of(SortKey.ascending(seq))), number(1), null);
     if (floor == 0 && !mayRead(source)) {
-      if (!isOneTotal(source)
-          || !isUnaltered(bound.position())
-          || voided.refusal(numberIn(run(least))) != null) {
+      boolean isSafeToRun = voided.ofTable() && isOneTotal(source) && isUnaltered(bound.position());
+      long hidden = isSafeToRun ? numberIn(run(least)) : 0;
+      if (hidden == 0 && mayHaveExpired) {
+        throw ExpiredRows.positionIsHidden();
+      } else if (!isSafeToRun || voided.refusal(hidden) != null) {
         throw VoidPositions.refusalOfHidden();
       }
       return 0;
@@ -74,7 +82,8 @@ record StartPositions(Query query) {
 
   /** Whether it is a subquery's value, with no constant by which a reader could probe that. */
   private static boolean isUnaltered(Expr position) {
-    return switch (LowerBounds.uncast(position)) {
+    return switch (position) {
+      case Expr.Cast cast -> cast.type().equals(Type.INT8) && isUnaltered(cast.operand());
       case Expr.Ref _ -> true;
       case Expr.Literal(Datum value, _) -> value.equals(new Datum.Word(0));
       case Expr.Call call ->

@@ -20,7 +20,8 @@ import winnow.query.read.ExpiredRows;
  * restore has replaced.
  *
  * @param views those whose replacement counts
- * @param ofTable whether what has happened to the table itself counts too
+ * @param ofTable whether what has happened to the table itself counts too. If not, the scan is of a
+ *     plan without the views' own bounds.
  */
 record VoidPositions(Query query, Plan.Scan scan, Set<String> views, boolean ofTable) {
   boolean mayExist() {

@@ -3,12 +3,17 @@ package winnow.query.sql.rel;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import winnow.base.row.Kind;
+import winnow.base.row.Type;
+import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
 /** Tells whether a job may follow {@code _seq} through a view. */
 public final class RowNumbers {
   private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=");
+
+  private static final Expr BELOW_ALL = Expr.Literal.of(-1, Type.INT8);
 
   private RowNumbers() {}
 
@@ -18,7 +23,10 @@ public final class RowNumbers {
     return Exprs.reads(values).intersects(numbers) || looksUpAPosition(rel, numbers);
   }
 
-  /** The same rows, but for the conditions that compare a row's number with a constant. */
+  /**
+   * The same query, with -1 for each constant that a row's number is compared with. It has other
+   * rows, so it must not run for a reader from whom the view hides some.
+   */
   public static Rel withoutConstantBounds(Rel rel) {
     BitSet numbers = new BitSet();
     collect(rel, numbers);
@@ -26,27 +34,31 @@ public final class RowNumbers {
   }
 
   private static Rel withoutConstantBounds(Rel rel, BitSet numbers) {
-    if (rel instanceof Rel.Filter(Rel input, Expr condition)
-        && condition.conjuncts().stream().anyMatch(each -> isConstantBound(each, numbers))) {
-      return Rel.filter(
-          withoutConstantBounds(input, numbers),
-          condition.conjuncts().stream().filter(each -> !isConstantBound(each, numbers)).toList());
-    }
-    return rel.map(input -> withoutConstantBounds(input, numbers), expr -> expr);
+    return rel.map(
+        input -> withoutConstantBounds(input, numbers),
+        expr -> withoutConstantBounds(expr, numbers));
   }
 
-  private static boolean isConstantBound(Expr condition, BitSet numbers) {
-    return condition instanceof Expr.Call call
+  private static Expr withoutConstantBounds(Expr expr, BitSet numbers) {
+    if (expr instanceof Expr.Call call
         && COMPARISONS.contains(call.function())
-        && call.arguments().stream().anyMatch(RowNumbers::isConstant)
-        && call.arguments().stream()
-            .anyMatch(side -> side instanceof Expr.Ref ref && numbers.get(ref.index()));
+        && Exprs.reads(call).intersects(numbers)
+        && call.arguments().stream().anyMatch(RowNumbers::isConstantNumber)) {
+      return Typing.call(
+          call.function(),
+          call.arguments().stream()
+              .map(side -> isConstantNumber(side) ? BELOW_ALL : side)
+              .toList());
+    }
+    return expr.mapOperands(operand -> withoutConstantBounds(operand, numbers));
   }
 
-  private static boolean isConstant(Expr value) {
-    return value instanceof Expr.Cast cast
-        ? isConstant(cast.operand())
-        : value instanceof Expr.Literal;
+  private static boolean isConstantNumber(Expr value) {
+    Kind kind = value.type().kind();
+    return (kind.isInteger() || kind.isFloat() || kind == Kind.NUMERIC)
+        && (value instanceof Expr.Literal
+            || (!value.operands().isEmpty()
+                && value.operands().stream().allMatch(RowNumbers::isConstantNumber)));
   }
 
   private static boolean looksUpAPosition(Rel rel, BitSet numbers) {
