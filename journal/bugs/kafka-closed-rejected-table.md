@@ -14,3 +14,5 @@
 
 **Closed by 0.6.0.** That release also let the table be closed by offset or partition. A row then gets the first open one in the same way, and a retry takes `$offset` and `$partition` from its error.
 `OldSubscriptionsTest.aRejectedTableThatWasClosed…` shows it.
+
+**Still open.** Until the upgrade is finalized, such a message stops its subscription, since [0.6.0 would misread its row](kafka-old-node-retries-moved-row.md).

@@ -10,8 +10,7 @@
 
 **Test.** `OffsetAccountingTest.aRetryTakesAllOfItsOwnMessagesAndNoneOfAnEarlierSubscription`.
 
-**Older subscriptions.** One from before the upgrade was finalized has no such number, and `sys.changes` has only a node's time of day for it. Its retry leaves out the offsets below its start,
-unless their rows follow a note of its own: only a lost topic or tail takes it there. `OldSubscriptionsTest.aRetryTakesNoMessage…` shows both.
+**Still open.** A subscription from before the upgrade was finalized has no such number, and `sys.changes` has only a node's time of day for it.
+It goes by all rows of both tables, and so can store a message from before its start. `OldSubscriptionsTest.aRetryTakesNoMessage…` shows it.
 
-**Still open.** Once `NAME_rejected` has a floor, such a note may be gone. To pass over its own message would be worse than to store an earlier one, so all rows count again:
-`OldSubscriptionsTest.aRetryAfterAnExpiry…`. Such a subscription also goes by all rows of `NAME_retried`.
+**Failed attempt.** Leaving out the offsets below its start [passed over its own messages](kafka-retry-skips-own-message-after-rewind.md).

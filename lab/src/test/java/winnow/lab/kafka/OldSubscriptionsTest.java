@@ -9,8 +9,13 @@ import static winnow.lab.kafka.KafkaTest.await;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +29,7 @@ import winnow.node.EmbeddedNode;
 /** Subscriptions from before the upgrade from 0.6.0 was finalized. */
 class OldSubscriptionsTest {
   private static final int OFFSET_COLUMN = 2;
+  private static final int NODES = 3;
 
   private static Broker broker;
   private static ProcessCluster unfinalized;
@@ -33,7 +39,7 @@ class OldSubscriptionsTest {
     broker = new Broker(kafka.resolve("broker"), ProcessCluster.freePort(3), Map.of());
     ProcessCluster.run(
         List.of("tar", "-xzf", "src/test/released/0.6.0.tar.gz", "-C", nodes.toString()), Map.of());
-    unfinalized = ProcessCluster.start(nodes, 3);
+    unfinalized = ProcessCluster.start(nodes, NODES);
   }
 
   @AfterAll
@@ -65,29 +71,59 @@ class OldSubscriptionsTest {
     try (Connection db = unfinalized.connect(0)) {
       succeedOneThatRejected(db, "again");
       retry(db, "again");
-      assertThat(idsUpTo(db, "again", 2)).containsExactly("2");
-
-      // In a new topic, an offset below the start is its own.
-      execute(db, "ALTER SUBSCRIPTION again RESET (unknown_fields)");
-      broker.deleteTopic("again");
-      broker.createTopic("again", 1);
-      send("again", "{\"id\":3,\"fee\":1}");
-      await(() -> number(db, "SELECT count(raw) FROM again_rejected"), 2L);
-      retry(db, "again");
-      assertThat(idsUpTo(db, "again", 3)).containsExactly("2", "3");
+      List<String> ids = idsUpTo(db, "again", 2);
+      KnownBug.shows("but was: [\"1\", \"2\"]", () -> assertThat(ids).isEqualTo(List.of("2")));
     }
   }
 
   @Test
-  void aRetryAfterAnExpiryTakesNoMessageOfAnEarlierSubscription() throws Exception {
+  void aRetryTakesItsOwnMessageFromBelowItsStart() throws Exception {
     try (Connection db = unfinalized.connect(0)) {
-      succeedOneThatRejected(db, "expired");
-      long first = number(db, "SELECT min(_seq) FROM expired_rejected");
-      execute(db, "ALTER TABLE expired_rejected EXPIRE BEFORE " + first);
-      retry(db, "expired");
+      broker.createTopic("rewound", 1);
+      send("rewound", "{\"id\":1,\"fee\":1}");
+      subscribe(db, "rewound", "start_offset 1, enabled false");
+      // All that 0.6.0 wrote after the group's offsets were set back from outside.
+      execute(
+          db,
+          """
+          INSERT INTO rewound_rejected (topic, kafka_partition, kafka_offset, kafka_time, error, raw)
+          VALUES ('rewound', 0, 0, now(), 'no column fee', convert_to('{"id":1,"fee":1}', 'UTF8'))
+          """);
 
-      List<String> ids = idsUpTo(db, "expired", 2);
-      KnownBug.shows("but was: [\"1\", \"2\"]", () -> assertThat(ids).isEqualTo(List.of("2")));
+      retry(db, "rewound");
+
+      assertThat(rows(db, "SELECT id FROM rewound")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void noRejectedMessageGetsATimeThat060WouldTakeForItsOwn() throws Exception {
+    try (Connection db = unfinalized.connect(0)) {
+      broker.createTopic("overdue", 1);
+      try (var producer = broker.producer(Map.of())) {
+        long twoDaysAgo = Instant.now().minus(2, ChronoUnit.DAYS).toEpochMilli();
+        producer.send(new ProducerRecord<>("overdue", 0, twoDaysAgo, "", "bad")).get();
+      }
+      subscribe(db, "overdue", "enabled false");
+      execute(
+          db,
+          "ALTER TABLE overdue_rejected CLOSE kafka_time BEFORE '%s'"
+              .formatted(Instant.now().minus(1, ChronoUnit.DAYS).truncatedTo(ChronoUnit.SECONDS)));
+      execute(db, "ALTER SUBSCRIPTION overdue ENABLE");
+
+      String count = "SELECT count(*) FROM overdue_rejected";
+      Set<String> states = new HashSet<>();
+      await(
+          () -> {
+            states.addAll(statesOf("overdue"));
+            return number(db, count) > 0 || states.stream().anyMatch(each -> each.contains("closed"));
+          },
+          true);
+
+      assertThat(number(db, count + " WHERE error LIKE 'its time%'")).isZero();
+      long named = number(db, count);
+      execute(db, "DROP SUBSCRIPTION overdue");
+      KnownBug.shows("rejected rows", () -> assertThat(named).as("rejected rows").isOne());
     }
   }
 
@@ -143,6 +179,16 @@ class OldSubscriptionsTest {
       await(() -> rows(db, "SELECT id FROM shut ORDER BY id"), List.of("0", "1", "2", "9"));
       execute(db, "DROP SUBSCRIPTION shut");
     }
+  }
+
+  private static List<String> statesOf(String name) throws SQLException {
+    List<String> states = new ArrayList<>();
+    for (int node = 0; node < NODES; node++) {
+      try (Connection db = unfinalized.connect(node)) {
+        states.addAll(rows(db, "SELECT coalesce(this_node, '') FROM sys.subscriptions WHERE name = '" + name + "'"));
+      }
+    }
+    return states;
   }
 
   private static void succeedOneThatRejected(Connection db, String name) throws Exception {

@@ -2,7 +2,6 @@ package winnow.door.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Joiner;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -25,7 +24,6 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.door.copy.OpenRows;
 import winnow.door.copy.Target;
-import winnow.door.message.MessageFields;
 import winnow.door.session.Argument;
 import winnow.door.session.Portal;
 import winnow.door.session.Session;
@@ -85,9 +83,7 @@ final class RejectedRetry {
               waiting[0] =
                   reader.start(
                       new Statement.Query(waitingSql()),
-                      List.of(
-                          Argument.text(subscription.topic()),
-                          Argument.text(subscription.group()))));
+                      List.of(Argument.text(subscription.topic()))));
       try (Portal portal = waiting[0]) {
         do {
           reader.run(() -> next[0] = portal.next());
@@ -119,7 +115,7 @@ final class RejectedRetry {
     return """
         SELECT kafka_partition, kafka_offset, kafka_time, kafka_key, raw, kafka_headers, error FROM public.%1$s r
         WHERE topic = $1 AND length(raw) < %2$s AND error NOT LIKE '%%%3$s%%'
-          AND r._seq >= %4$s AND (%7$s)
+          AND r._seq >= %4$s
           AND NOT EXISTS (
             SELECT 1 FROM public.%5$s t
             WHERE t.topic = r.topic AND t.kafka_partition = r.kafka_partition AND t.kafka_offset = r.kafka_offset
@@ -132,33 +128,7 @@ final class RejectedRetry {
             FetchedMessages.TOO_LARGE.replace("%s", "%"),
             RejectionTables.firstSeq(subscription),
             Identifiers.quote(retried.name()),
-            Instant.EPOCH.plus(subscription.retryMicros(), ChronoUnit.MICROS),
-            fromOwnStartSql(catalog, rejected));
-  }
-
-  /**
-   * For a subscription that does not know its first number. It reads below its start only after a
-   * note of its own, that the topic or a tail was lost. The oldest releases' notes name no group,
-   * and one that has expired shows none, so those may be its own.
-   */
-  private String fromOwnStartSql(Catalog catalog, Table rejected) {
-    TopicStart start = TopicStart.atCreation(subscription);
-    if (RejectionTables.firstSeq(subscription) > 0
-        || start == null
-        || start.offsets().isEmpty()
-        || catalog.floorOf(rejected.id()).seq() > 0) {
-      return "true";
-    }
-    return """
-        kafka_offset >= coalesce(nullif(split_part('%s', ',', greatest(kafka_partition, 0) + 1), '')::bigint, 0)
-          OR r._seq > (
-            SELECT min(_seq) FROM raw.%s WHERE topic = $1 AND raw IS NULL AND error NOT LIKE '%%%s'
-              AND (message IS NULL OR strpos(message, $2) > 0))
-        """
-        .formatted(
-            Joiner.on(',').join(start.offsets()),
-            Identifiers.quote(rejected.name()),
-            MessageFields.NO_ROW);
+            Instant.EPOCH.plus(subscription.retryMicros(), ChronoUnit.MICROS));
   }
 
   private void hold(Batch batch, int row) {

@@ -83,16 +83,10 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
 
   /** Null if no broker has answered for this subscription yet. */
   static @Nullable TopicStart of(Catalog catalog, Subscription subscription) {
-    String later = catalog.properties().get(PREFIX + subscription.group());
-    return later == null ? atCreation(subscription) : parse(later);
-  }
-
-  /** Null if no broker answered CREATE SUBSCRIPTION. */
-  static @Nullable TopicStart atCreation(Subscription subscription) {
-    return parse(subscription.option(OPTION, ""));
-  }
-
-  private static @Nullable TopicStart parse(String text) {
+    String text =
+        catalog
+            .properties()
+            .getOrDefault(PREFIX + subscription.group(), subscription.option(OPTION, ""));
     return text.isEmpty() ? null : FORMAT.open(Base64.getDecoder().decode(text));
   }
 

@@ -1,0 +1,15 @@
+# 0.6.0 retried a rejected message under a wrong time or offset
+
+**Found by** the tester of the feed fixes (a model). It was never released.
+
+**How it showed.** During an upgrade, a node of 0.6.0 ran a retry with `$time` or `$offset` in the key. Different messages became one row, and a later good one was excluded.
+
+**Cause.** A new node had [moved their rows out of a closed period](kafka-closed-rejected-table.md), with the true values only in `error`. 0.6.0 takes them from the key.
+
+**Fix.** Until the upgrade is finalized, only rows that no retry reads are moved: notes, and messages without a value.
+
+**Not chosen.** 0.6.0 passes over a row whose error says that the message is too large. With that wording, its retry would end without having tried the message.
+
+**Cost, and still open.** Until then a bad message of a closed period stops its subscription, as in 0.6.0. It goes on after finalizing.
+
+**Test.** `OldSubscriptionsTest.noRejectedMessageGetsATimeThat060WouldTakeForItsOwn`, which also shows the wait as a known bug.
