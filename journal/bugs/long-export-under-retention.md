@@ -7,7 +7,7 @@
 **Cause.** Rows were freed 20 s after the floor had passed them, whoever still read them. An export begins again once, which helps only if it fits between two steps.
 
 **Fix.** Each node lists the queries that it coordinates (`RunningReads`), and an export from `export_begin` until its connection ends. Before the leader frees rows, it asks all nodes that are up (`ReaderPoll`).
-A new leader asks for itself, and a dead node's reads end with it, so no lease is stored. A hold ends after `expiry.holdMillis`, so that no reader can fill the disks.
+A new leader asks for itself, and a dead node's reads end [a minute after it](paused-reader-loses-expired-rows.md), so no lease is stored. A hold ends after `expiry.holdMillis`, so that no reader can fill the disks.
 
 **Not chosen.** A backup's `RowHold` is one ledger property. Many nodes would overwrite each other's, and each would take an entry a second.
 

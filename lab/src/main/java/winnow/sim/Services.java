@@ -2,6 +2,7 @@ package winnow.sim;
 
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.RunningReads;
 import winnow.node.DataPath;
 import winnow.query.exec.Workspace;
 import winnow.query.read.Reads;
@@ -11,13 +12,16 @@ import winnow.rows.repair.Repair;
 import winnow.verdict.shard.KeyLookup;
 
 /** A simulated node: the real data path and the real reads, without SQL or front doors. */
-record Services(Ingest ingest, KeyLookup lookup, Repair repair, Reads reads) {
+record Services(Ingest ingest, KeyLookup lookup, Repair repair, RunningReads running, Reads reads) {
   static Services start(Host host, Ledger ledger) {
     DataPath data = DataPath.start(host, ledger);
+    RunningReads running = new RunningReads();
+    running.serve(host.network());
     return new Services(
         data.ingest(),
         data.lookup(),
         data.repair(),
+        running,
         Reads.start(
             data.host(),
             ledger,

@@ -199,6 +199,30 @@ class ExpiryTest {
   }
 
   @Test
+  void aHalfReadCursorWhoseKeysAreForgottenEndsWholeOrWithARefusal() throws Exception {
+    start("extent.rows=20000", "expiry.graceMillis=0");
+    execute(db, "CREATE TABLE t (day int, id text, PRIMARY KEY (day, id))");
+    for (int from = 0; from < 400_000; from += 20_000) {
+      execute(
+          db,
+          "INSERT INTO t SELECT 1, repeat(md5(g::text), 4) FROM generate_series(%d, %d) g"
+              .formatted(from, from + 19_999));
+    }
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    try (Connection reader = node.connect(0)) {
+      execute(reader, "SET winnow.fresh = on; BEGIN; DECLARE c CURSOR FOR TABLE keys.t");
+      assertThat(rows(reader, "FETCH 10 FROM c")).hasSize(10);
+      execute(db, "ALTER TABLE t CLOSE day BEFORE 2");
+      await("SELECT forgotten_rows = 400000 FROM sys.tables");
+      try {
+        assertThat(rows(reader, "FETCH ALL FROM c")).hasSize(399_990);
+      } catch (SQLException refusal) {
+        assertThat(refusal.getSQLState()).isEqualTo(EXPIRED);
+      }
+    }
+  }
+
+  @Test
   void thePastOfDaysThatNoExpiredWinnerHasStaysReadable() throws Exception {
     start("extent.rows=100", "expiry.graceMillis=0");
     execute(db, "CREATE TABLE t (id bigint PRIMARY KEY, day date)");

@@ -31,6 +31,9 @@ final class ExpiryGrace {
   /** Readers are asked again after a tenth of the time that they have been waited for, or this. */
   private static final long ASK_AGAIN_MILLIS = 10_000;
 
+  /** A node that is paused or cut off may still have readers. It gets this many times the grace. */
+  private static final int GRACES_FOR_SILENCE = 3;
+
   /** When a move of a floor was first seen, and the first watermark at which it holds. */
   private record Move(long seenMillis, long since) {}
 
@@ -45,6 +48,9 @@ final class ExpiryGrace {
 
   /** The moves of floors that are not freed yet. Later moves come later. */
   private Map<LifetimeCommand.Free, Move> moves = Map.of();
+
+  /** When this leader first found each move due, or last knew of a read that needs its rows. */
+  private final Map<LifetimeCommand.Free, Long> neededMillis = new HashMap<>();
 
   private final Map<LifetimeCommand.Free, Long> heldMillis = new HashMap<>();
   private @Nullable RowHold seenHold;
@@ -63,6 +69,7 @@ final class ExpiryGrace {
     noteMoves(state.catalog().objects().lifetimes());
     noteHold(RowHold.in(state.catalog()));
     readers.collect(state.cluster());
+    neededMillis.keySet().retainAll(ledger.leads() ? moves.keySet() : Set.of());
     if (moves.isEmpty() || !ledger.leads() || !proposed.isDone()) {
       return;
     }
@@ -77,10 +84,13 @@ final class ExpiryGrace {
             return;
           }
           boolean mayHold = lateMillis < mostHoldMillis;
-          if (!mayHold || !readers.isReadBelow(free.table(), move.since)) {
+          boolean isRead = readers.isReadBelow(free.table(), move.since);
+          long needed = isRead ? now : neededMillis.getOrDefault(free, now);
+          neededMillis.put(free, needed);
+          if (!mayHold || !isRead) {
             List<Extent> awaited = free.awaited(state);
             awaited.stream().filter(log -> !log.closed()).forEach(log -> open.add(log.id()));
-            if (awaited.isEmpty() && (!mayHold || readers.hasJustHeard(move.seenMillis))) {
+            if (awaited.isEmpty() && (!mayHold || hasHeardEnough(move, now - needed))) {
               byTable.put(free.table(), free);
               return;
             }
@@ -93,6 +103,11 @@ final class ExpiryGrace {
             Stream.concat(open.stream().map(ExtentCommand.Close::new), byTable.values().stream())
                 .map(ledger::propose)
                 .toArray(CompletableFuture[]::new));
+  }
+
+  private boolean hasHeardEnough(Move move, long unreadMillis) {
+    return readers.hasJustHeard(move.seenMillis)
+        && (!readers.missedSome() || unreadMillis / GRACES_FOR_SILENCE >= graceMillis);
   }
 
   private void noteHold(@Nullable RowHold hold) {

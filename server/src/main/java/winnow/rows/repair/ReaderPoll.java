@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.RunningReads;
 
 /** What the leader has heard of all nodes' {@link RunningReads}. For one loop. */
@@ -20,6 +21,7 @@ final class ReaderPoll {
 
   private long askedMillis = Long.MIN_VALUE;
   private boolean justHeard;
+  private boolean missedSome;
 
   ReaderPoll(Host host) {
     this.host = host;
@@ -43,6 +45,9 @@ final class ReaderPoll {
     if (justHeard) {
       asked.values().removeIf(CompletableFuture::isCompletedExceptionally);
       asked.forEach((node, answer) -> answers.put(node, answer.resultNow()));
+      missedSome =
+          cluster.members().values().stream()
+              .anyMatch(one -> one.phase() != Member.Phase.RETIRED && !asked.containsKey(one.id()));
       asked.clear();
       answers.keySet().removeIf(node -> !cluster.isUp(node));
     }
@@ -54,6 +59,11 @@ final class ReaderPoll {
    */
   boolean hasJustHeard(long sinceMillis) {
     return !canAsk() || (justHeard && askedMillis >= sinceMillis);
+  }
+
+  /** Whether a member was down or silent in the last poll that ended. */
+  boolean missedSome() {
+    return missedSome;
   }
 
   private static boolean canAsk() {

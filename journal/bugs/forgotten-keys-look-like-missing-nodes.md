@@ -1,0 +1,13 @@
+# A read of forgotten keys said that nodes were down
+
+**Found by** the tester of the feed fixes (a model).
+
+**How it showed.** Spent keys went while a cursor on `keys.t` was half read. It failed with `57P03` on a healthy node, as in 0.6.0.
+
+**Cause.** Only a query's start looked for removed stubs. `Read` took an extent that had left the ledger for one whose holders were away.
+
+**Fix.** It makes the same check when an extent that it needs is gone, and so gives `72000`. That needs the finalized upgrade, since no removal is noted before it.
+
+**Not tried.** Keeping the stubs for such a read.
+
+**Test.** `ExpiryTest.aHalfReadCursorWhoseKeysAreForgottenEndsWholeOrWithARefusal`.
