@@ -116,7 +116,8 @@ class OldSubscriptionsTest {
       await(
           () -> {
             states.addAll(statesOf("overdue"));
-            return number(db, count) > 0 || states.stream().anyMatch(each -> each.contains("closed"));
+            return number(db, count) > 0
+                || states.stream().anyMatch(each -> each.contains("closed"));
           },
           true);
 
@@ -185,7 +186,12 @@ class OldSubscriptionsTest {
     List<String> states = new ArrayList<>();
     for (int node = 0; node < NODES; node++) {
       try (Connection db = unfinalized.connect(node)) {
-        states.addAll(rows(db, "SELECT coalesce(this_node, '') FROM sys.subscriptions WHERE name = '" + name + "'"));
+        states.addAll(
+            rows(
+                db,
+                "SELECT coalesce(this_node, '') FROM sys.subscriptions WHERE name = '"
+                    + name
+                    + "'"));
       }
     }
     return states;

@@ -120,7 +120,8 @@ final class Rejections {
 
   /**
    * A retry by 0.6.0 takes a row's key for the message's own time and place. While that release may
-   * run, only rows without a value are moved, since no retry reads them. A closing refuses the rest.
+   * run, only rows without a value are moved, since no retry reads them. A closing refuses the
+   * rest.
    */
   private Row atFirstOpenKey(KafkaMessage message) {
     if (message.value() != null && ClusterLevel.current() <= ClusterLevel.FIRST) {

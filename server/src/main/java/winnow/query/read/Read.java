@@ -273,7 +273,8 @@ public final class Read implements AutoCloseable {
   }
 
   private void placeAnew(List<Need> needs, Map<Long, List<Integer>> holders) {
-    if (needs.stream().anyMatch(need -> tiling.lacks(need.extent) && !holders.containsKey(need.extent))) {
+    if (needs.stream()
+        .anyMatch(need -> tiling.lacks(need.extent) && !holders.containsKey(need.extent))) {
       try {
         ExpiredRows.requireKeysKept(shared.ledger().state(), plan.watermark(), 0, fragment.scan());
       } catch (WinnowException forgotten) {
