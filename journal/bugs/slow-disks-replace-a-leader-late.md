@@ -4,17 +4,13 @@
 
 **How it showed.** With every sync at 1 s, no write was acknowledged for 32 and 39 s after the leader was killed. With 600 ms it was 17 s.
 
-**Cause.** By [an earlier entry](slow-disks-elect-nobody.md), `ElectionTimer` learned how slow a vote is only from elections that failed. A voter's own timeout also ran while it recorded its vote, so it could stand against its own candidate.
+**Cause.** By [an earlier entry](slow-disks-elect-nobody.md), `ElectionTimer` learns how slow a vote is only from elections that fail. A voter's own timeout also runs while it records its vote, so it can stand against its own candidate.
+After the election, about twenty syncs follow one another before the first write is acknowledged.
 
-**The election is mended.** Its time now runs from when the candidate has recorded the term, so the first one knows the disk's speed. A voter neither asks for nor gives a pre-vote while it records a term, or while a slow election may still be won. Which votes count is unchanged.
+**A failed attempt.** An election's time ran from when the candidate had recorded the term, and a voter gave no pre-vote while a slow election might still be won. With all syncs at 1 s there was a leader after 12 s instead of 24, and writes stood for 27 s instead of 33, in one run each.
+
+The tester of the ledger fixes (a model) then slowed only one disk of three, to 300 ms. That node now always won, was marked as lagging, handed over, and won again. Writes stood for 14 to over 47 s, against 8 to 9 s before. That is the commoner fault, so the attempt was undone.
 
 **Not chosen.** Starting from the time of the log's syncs misses disks that slow down as the leader is lost.
 
-**Measured** once each, on three processes with syncs of 1 s. There was a leader after 12 s and one term, against 24 s and three. Writes stood for 27 s, against 33 s.
-
-**Cost.** If a candidate dies in a slow election, its voters wait four times as long as their record took. `ElectionTimer` knows Ratis's election thread by its name.
-
-**Test.** `SlowElectionTest`.
-
-**Still open.** Writes stand for over 15 s, since about twenty syncs follow one another before the first is acknowledged. The first append to a new extent also missed its 5 s, and went to another.
-A longer wait there would not be enough. The suite cannot show this, since it cannot slow Ratis's own syncs.
+**Test.** `SlowElectionTest`, as a known bug.

@@ -41,8 +41,6 @@ final class Ballots {
   private final Incarnation incarnation;
   private long durableTerm = -1;
   private long electionTerm = -1;
-  private volatile boolean recording;
-  private volatile long recordedAtMillis;
   private volatile Map<Integer, Incarnation> knownAtElection;
   private volatile Runnable onStanding = () -> {};
 
@@ -127,35 +125,19 @@ final class Ballots {
     if (request.getPreVote() && trustsLeader.getAsBoolean()) {
       throw new IOException("this voter has not given up on its leader");
     }
-    // A voter's own timeout runs while it records its vote, and it would spoil that election.
-    if (request.getPreVote()
-        && (recording || timer.mayStillWin(host.patience().awakeMillis() - recordedAtMillis))) {
-      throw new IOException("this voter awaits the outcome of a slow election");
-    }
-  }
-
-  void awaitRecord(long term) {
-    try {
-      makeDurable(term);
-    } catch (IOException _) {
-      // A request for a vote needs the same record, and fails without it.
-    }
   }
 
   /** Must precede anything that is said in a term. A restart spends that term's vote. */
   synchronized void makeDurable(long term) throws IOException {
     if (term > durableTerm) {
       long startMillis = host.patience().awakeMillis();
-      recording = true;
       try {
         folder.keepTerm(term);
       } catch (UncheckedIOException failure) {
         throw new IOException("could not record term " + term, failure);
       } finally {
-        recordedAtMillis = host.patience().awakeMillis();
         // A vote waits for this twice: on the candidate, and on the voter.
-        timer.noteVote(term, 2 * (recordedAtMillis - startMillis));
-        recording = false;
+        timer.noteVote(term, 2 * (host.patience().awakeMillis() - startMillis));
       }
       note.promise(term);
       durableTerm = term;
