@@ -6,8 +6,8 @@
 
 **Cause.** Without a majority a node uses its own state, so that an operator can look at it. Such a login was never checked again.
 
-**Fix.** Its rights last only while its password is the role's. A mismatch without a majority is `57P03`.
+**Fix.** It lasts only while its password is the role's. At first it only lost its rights, and the tester of the ledger fixes (a model) still took advisory locks with it. A mismatch without a majority is `57P03`.
 
 **Test.** `SecurityTest.aLoginThroughACutOffNode…`.
 
-**Cost.** Such a connection also loses its rights at a later change of the password.
+**Cost.** Such a connection also ends at a later change of the password.

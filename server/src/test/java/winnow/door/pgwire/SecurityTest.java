@@ -168,6 +168,7 @@ class SecurityTest {
       assertThatThrownBy(() -> run(stale, "CREATE ROLE x PASSWORD 'x' IN ROLE admin"))
           .isInstanceOf(SQLException.class);
       run(sound, "CREATE ROLE x");
+      refusedAndEnded(stale, "SELECT 1");
     }
   }
 

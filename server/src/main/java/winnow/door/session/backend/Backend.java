@@ -72,6 +72,7 @@ public final class Backend implements Caller, AutoCloseable {
   private final int secret;
 
   private final long startMillis;
+  private final Access atLogin;
   private volatile @Nullable Long roleId;
   private volatile boolean queued;
   private volatile boolean orphaned;
@@ -92,6 +93,7 @@ public final class Backend implements Caller, AutoCloseable {
     this.pipe = pipe;
     this.pid = pid;
     this.secret = secret;
+    atLogin = session.access();
     Roles.Role role = session.role();
     roleId = role == null ? null : role.id();
     application = session.variables().get("application_name");
@@ -231,7 +233,7 @@ public final class Backend implements Caller, AutoCloseable {
   /** Takes its role's timeout, and ends with its role. */
   void follow(Catalog catalog) {
     Roles.Role role = Roles.find(catalog, user());
-    if (roleId != null && (role == null || role.id() != roleId)) {
+    if (roleId != null && (role == null || role.id() != roleId || !atLogin.isProvenIn(catalog))) {
       pipe.expel(roleIsDropped());
       orphan();
     } else if (!orphaned) {

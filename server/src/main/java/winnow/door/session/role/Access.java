@@ -52,8 +52,12 @@ public record Access(
   Access in(Catalog catalog) {
     Role named = Roles.find(catalog, user);
     boolean same = needsNoRole || (named != null && known != null && named.id() == known.id());
-    boolean proven = onlyWith == null || onlyWith.equals(Roles.storedVerifier(catalog, user));
-    return new Access(user, same && proven ? named : null, needsNoRole && named == null, onlyWith);
+    return new Access(
+        user, same && isProvenIn(catalog) ? named : null, needsNoRole && named == null, onlyWith);
+  }
+
+  public boolean isProvenIn(Catalog catalog) {
+    return onlyWith == null || onlyWith.equals(Roles.storedVerifier(catalog, user));
   }
 
   /** Whether listings may tell it of the role with this name. */
