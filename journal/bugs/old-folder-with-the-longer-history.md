@@ -13,3 +13,5 @@
 **Not chosen.** Going by the link alone would refuse a fresh copy of the stopped folder, as on a move to a larger disk.
 
 **Tests.** `SoleVoterCopyTest.norDoesItIfItsOwnHistoryIsTheLonger` and `aKeyKeepsItsWinnerAfterTheCopyServedAtTheSameAddress`.
+
+**A copy from the last seconds.** The tester of the ledger fixes (a model) started one that was taken within 5 s of the original's stop, and a key changed its winner. The papers are saved only that often, so the commit marks are now compared too (`aCopyFromJustBefore…`).

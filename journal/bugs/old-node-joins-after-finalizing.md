@@ -9,3 +9,5 @@
 **Fix.** Its greeting carries its level, as a hint that 0.6.0 skips. The node that it asks refuses a level that is too low. One that joins in the very moment of finalizing can still get in, and `RETIRE NODE` removes it.
 
 **Test.** `FinalizeUpgradeTest.anEmptyNodeOfAnEarlierLevel…`.
+
+**Cost.** Such a node no longer stops, since 0.6.0 tries again after any refusal. It logs the reason.

@@ -133,6 +133,18 @@ class SoleVoterCopyTest {
     assertThat(winnerAfterInsert(original, "original")).containsExactly("copy");
   }
 
+  @Test
+  void aCopyFromJustBeforeTheLastRowDoesNotStart() throws Exception {
+    original.resume(0);
+    winnerAfterInsert(original, "original");
+    original.kill(0);
+
+    try (var inItsPlace = new ProcessCluster(copy.dir(), 1, originalPort(), Map.of())) {
+      assertThatThrownBy(() -> inItsPlace.up("768m", List.of()))
+          .hasMessageContaining("its copy " + original.folder(0));
+    }
+  }
+
   private int originalPort() {
     return HostAndPort.fromString(original.endpoints().hosts().getFirst()).getPort();
   }

@@ -52,7 +52,8 @@ final class SupersededFolder {
 
   private static Optional<Path> newerCopy(NodePaths paths, NodeIdentity papers) {
     try {
-      return NoteFile.lastFolder(paths, papers.identity()).filter(last -> hasGoneOn(last, papers));
+      return NoteFile.lastFolder(paths, papers.identity())
+          .filter(last -> hasGoneOn(last, paths.data(), papers));
     } catch (IOException | UncheckedIOException | WinnowException failure) {
       LOG.warn("The folder that this member last ran here cannot be read: {}", failure.toString());
       return Optional.empty();
@@ -60,13 +61,16 @@ final class SupersededFolder {
   }
 
   /**
-   * Each start puts an entry of a new leadership into the papers. So only a copy that was taken of
-   * the folder as it is now has the same tip, whichever history is the longer.
+   * Each start puts an entry of a new leadership into the papers. So a folder that has served apart
+   * has another tip, whichever history is the longer. Within one run the papers lag by seconds, and
+   * the commit mark does not.
    */
-  private static boolean hasGoneOn(Path folder, NodeIdentity papers) {
+  private static boolean hasGoneOn(Path folder, Path own, NodeIdentity papers) {
     NodeIdentity theirs = NodeIdentity.load(new LocalDisk(folder));
     return theirs != null
         && theirs.identity() == papers.identity()
-        && !theirs.tip().equals(papers.tip());
+        && (!theirs.tip().equals(papers.tip())
+            || CommitMark.read(new LocalDisk(folder)).index()
+                > CommitMark.read(new LocalDisk(own)).index());
   }
 }
