@@ -31,3 +31,10 @@ The top rate of a quiet machine was not measured, and probably falls.
 - Small writes are answered before their round, as `SmallStatementsTest` demands. Those of the last moment before the shards all but stop are late. `BacklogTest.aSmallStatementJustBefore…` shows it.
 
 Both end if `Acknowledgements` never answers early, at the cost of a round for each statement.
+
+**Cost on the main job.** `winnow bench --rate 3M --keys random --rows 90M` on 32 cores, three times each in turn, with all other fixes up to 07b24d1c. Every answer was right.
+
+| | Million rows a second | Processor seconds | Rate held |
+|---|---|---|---|
+| 0.6.0 | 2.41, 2.92, 2.91 | 973, 889, 888 | 2 of 3 |
+| Mended | 2.64, 2.98, 2.99 | 918, 903, 900 | 2 of 3 |
