@@ -38,3 +38,5 @@ Both end if `Acknowledgements` never answers early, at the cost of a round for e
 |---|---|---|---|
 | 0.6.0 | 2.41, 2.92, 2.91 | 973, 889, 888 | 2 of 3 |
 | Mended | 2.64, 2.98, 2.99 | 918, 903, 900 | 2 of 3 |
+
+The tester of these fixes (a model) found that a POST during a rebuild of the key index was answered after 15.5 s, when its rows were readable, and on 0.6.0 after 5.7 s. The manual had promised the 5 s. The later answer was kept, since the earlier one acknowledges rows that stay unreadable.
