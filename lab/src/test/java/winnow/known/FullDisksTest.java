@@ -2,12 +2,14 @@ package winnow.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 import winnow.lab.cluster.Sql;
 import winnow.node.EmbeddedNode;
 
@@ -65,6 +67,34 @@ class FullDisksTest {
       String calm = "SELECT count(*) FROM sys.coverage WHERE alarms = ''";
       await(db, calm, 1);
     }
+  }
+
+  @Test
+  void aBackupNeedsNoRoomToSpill() throws Exception {
+    try (EmbeddedNode node =
+            EmbeddedNode.startWithFreeBytes(
+                dir, () -> freeBytes, Map.of("exec.spillBytes", "4000000"));
+        Connection db = node.connect(0)) {
+      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY, note text)");
+      Sql.execute(
+          db,
+          "INSERT INTO t SELECT g, repeat(md5(g::text), 32) FROM generate_series(1, 40000) g");
+      await(db, "SELECT count(*) FROM t", 40_000);
+      long table = node.ledger().state().catalog().tables().get("t").id();
+      String call =
+          "CALL sys.backup_part('%d', '2', '0', '%d', '40000')"
+              .formatted(table, Sql.number(db, "SELECT watermark()"));
+      byte[] withRoom = copyOut(db, call);
+      fill(db);
+
+      assertThat(copyOut(db, call)).isEqualTo(withRoom);
+    }
+  }
+
+  private static byte[] copyOut(Connection db, String call) throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    db.unwrap(PGConnection.class).getCopyAPI().copyOut(call, bytes);
+    return bytes.toByteArray();
   }
 
   private EmbeddedNode start() throws Exception {

@@ -139,6 +139,26 @@ class DiskReserveTest {
     assertThat(t.winners()).hasSize(2000).containsEntry(999L, 1L).containsEntry(1000L, 3L);
   }
 
+  @Test
+  void aSplitOfWhichOnlyOneHalfFitsWaitsForRoom() {
+    KeyedTable t =
+        new KeyedTable(1, 3, Map.of("store.reserveBytes", "1000", "judge.splitBytes", "50000"));
+    SimNode low = t.node(2);
+    low.disk().setFreeBytes(2000);
+    int ranges = t.state().keyMap().ranges().size();
+    t.write(0, KEYS, 1);
+    t.world.runFor(120_000);
+    long givenUp = t.state().keyMap().version();
+
+    low.disk().setFreeBytes(indexBytes(low) / ranges * 7 / 10);
+    t.world.runFor(60_000);
+
+    assertThat(t.state().keyMap().version()).isEqualTo(givenUp);
+
+    low.disk().setFreeBytes(AMPLE_BYTES);
+    t.world.runUntil(() -> t.state().keyMap().ranges().size() > ranges, 60_000);
+  }
+
   private static KeyedTable withThreeCopiesOn(int nodes) {
     KeyedTable t = new KeyedTable(1, nodes, SETTINGS);
     t.world.consensus().commit(new MemberCommand.SetTolerance(1));

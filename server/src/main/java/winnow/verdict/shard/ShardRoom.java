@@ -34,7 +34,8 @@ final class ShardRoom {
   /** Pauses or discards the shards that must not grow, and lets the others go on. */
   void ration(LedgerState state, List<Shard> shards, Set<HashRange> learning) {
     long promisedBytes = 0;
-    long refusedBytes = -1;
+    long wantedBytes = 0;
+    boolean anyRefused = false;
     boolean anyLearns = false;
     for (Shard shard : shards) {
       if (shard.role() == Role.SUCCESSOR
@@ -46,8 +47,11 @@ final class ShardRoom {
         long rest = Math.max(0, whole - bytes(shard));
         shard.setPaused(!room.fits(Use.COPY, promisedBytes + rest));
         if (shard.isPaused()) {
-          refusedBytes = Math.max(whole, 2 * bytes(shard));
+          wantedBytes += Math.max(whole, 2 * bytes(shard));
+          anyRefused = true;
         } else {
+          // Half of a split is deleted with the other half, and must then fit again.
+          wantedBytes += whole;
           promisedBytes += rest;
           anyLearns |= !shard.hasLearned(state);
         }
@@ -56,8 +60,8 @@ final class ShardRoom {
       }
     }
     // The leader then takes all unfinished learners away, so those that fit finish first.
-    if (refusedBytes >= 0 && !anyLearns) {
-      room.keyRangeRefusal().note(Use.COPY, refusedBytes, context.now());
+    if (anyRefused && !anyLearns) {
+      room.keyRangeRefusal().note(Use.COPY, wantedBytes, context.now());
     }
   }
 

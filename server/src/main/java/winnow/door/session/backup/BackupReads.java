@@ -155,14 +155,14 @@ final class BackupReads {
                         : Identifiers.quote(fields.get(at).name()))
             .collect(Collectors.joining(","));
     Batches raw =
-        read(
+        new SortedSlices(from, to, fields.size(), (start, end) -> read(
             state,
             keysOnly ? "keys" : "raw",
             table,
             names + ", _seq, _excluded",
-            from,
+            start,
             to,
-            "ORDER BY _seq");
+            (end < to ? "AND _seq < " + end + " " : "") + "ORDER BY _seq"));
     List<Field> chunk = List.of(new Field("chunk", Type.BYTEA, true));
     return new Result.CopyOut(
         new CopyWriter(PartChunk.BINARY, chunk, ZoneOffset.UTC),

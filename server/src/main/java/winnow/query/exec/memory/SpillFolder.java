@@ -51,7 +51,7 @@ public final class SpillFolder {
 
   void admit(int bytes, BooleanSupplier stopped) {
     long before = written.getAndAdd(bytes);
-    if (before / CHECK_EVERY_BYTES == (before + bytes) / CHECK_EVERY_BYTES) {
+    if (!full && before / CHECK_EVERY_BYTES == (before + bytes) / CHECK_EVERY_BYTES) {
       return;
     }
     full = threads.call(stopped, disk::freeBytes, _ -> {}) < keepFreeBytes;
