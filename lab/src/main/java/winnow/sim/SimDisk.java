@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 
@@ -62,7 +63,7 @@ public final class SimDisk {
   private final TreeMap<String, Content> syncedNames = new TreeMap<>();
   private int changesUntilPowerLoss = -1;
   private boolean full;
-  private long freeBytes = 1L << 40;
+  private LongSupplier freeBytes = () -> 1L << 40;
   private boolean failingSyncs;
 
   public SimDisk(SplittableRandom random) {
@@ -94,7 +95,11 @@ public final class SimDisk {
 
   /** What it says is free while it is not full. Writes do not lessen that. */
   public void setFreeBytes(long bytes) {
-    freeBytes = bytes;
+    setFreeBytes(() -> bytes);
+  }
+
+  public void setFreeBytes(LongSupplier gauge) {
+    freeBytes = gauge;
   }
 
   public void setFailingSyncs(boolean failing) {
@@ -279,7 +284,7 @@ public final class SimDisk {
 
     @Override
     public long freeBytes() {
-      return full ? 0 : freeBytes;
+      return full ? 0 : freeBytes.getAsLong();
     }
   }
 

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 import winnow.base.row.Batch;
@@ -159,6 +162,27 @@ class DiskReserveTest {
     t.world.runUntil(() -> t.state().keyMap().ranges().size() > ranges, 60_000);
   }
 
+  @Test
+  void aLogThatIsLargerThanTheFreeSpaceIsFrozenWithoutFillingTheDisk() {
+    KeyedTable t = new KeyedTable(1, 1, Map.of("store.reserveBytes", "1000000"));
+    SimNode node = t.node(0);
+    LongSummaryStatistics free = new LongSummaryStatistics();
+    node.disk().setFreeBytes(() -> {
+      long bytes = 2_000_000 - bytesIn("drafts/", node, List.of());
+      free.accept(bytes);
+      return bytes;
+    });
+    LongColumn noise = LongColumn.of(new SplittableRandom(1).longs(2 * KEYS).toArray());
+    t.world.await(t.services(node).ingest().write(1, t.table, Batch.of(noise, noise)));
+
+    t.world.runFor(60_000);
+
+    assertThat(free.getMin()).as("the least room beside a segment").isBetween(1L, 500_000L);
+    KnownBug.shows(
+        "logs that cannot expire",
+        () -> assertThat(t.state().extents().unfrozen()).as("logs that cannot expire").isEmpty());
+  }
+
   private static KeyedTable withThreeCopiesOn(int nodes) {
     KeyedTable t = new KeyedTable(1, nodes, SETTINGS);
     t.world.consensus().commit(new MemberCommand.SetTolerance(1));
@@ -187,10 +211,14 @@ class DiskReserveTest {
   }
 
   private static long indexBytes(SimNode node, List<String> leftOut) {
+    return bytesIn("keys/", node, leftOut);
+  }
+
+  private static long bytesIn(String folder, SimNode node, List<String> leftOut) {
     Disk disk = node.host().disk();
     long bytes = 0;
     for (String name : node.disk().names()) {
-      if (name.startsWith("keys/") && !leftOut.contains(name)) {
+      if (name.startsWith(folder) && !leftOut.contains(name)) {
         try (DiskFile file = disk.open(name)) {
           bytes += file.size();
         }

@@ -122,7 +122,7 @@ public final class DiskRoom {
 
   /** Measures again once enough has been written to matter. */
   public void noteWritten(long bytes) {
-    if (unmeasuredBytes.addAndGet(bytes) > reserveBytes / 16) {
+    if (unmeasuredBytes.addAndGet(bytes) > Math.min(reserveBytes, freeBytes) / 16) {
       measure();
     }
   }

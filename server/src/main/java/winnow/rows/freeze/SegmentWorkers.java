@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import winnow.base.host.Chore;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -70,8 +71,9 @@ final class SegmentWorkers {
 
   private FileId write(LedgerState state, Extent extent) {
     store.health().reserve(Freezer.useOf(state, extent.id()), 0);
+    // Once begun, any segment may go as far as one for expiry, since it frees its log.
     try (Copy log = store.open(state, extent.table(), extent.id());
-        Draft draft = store.shelf().draft()) {
+        Draft draft = store.shelf().draft(bytes -> store.health().reserve(Use.EXPIRY, bytes))) {
       Table table = state.catalog().table(extent.table());
       List<Type> types = table == null ? List.of() : table.types();
       Rows rows = log.rows() instanceof LogReader reader ? reader.onePass() : log.rows();

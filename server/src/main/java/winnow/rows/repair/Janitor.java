@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
@@ -67,7 +68,7 @@ final class Janitor {
   void sweep(LedgerState state) {
     sparedUntilMillis.values().removeIf(until -> until <= host.nowMillis());
     try {
-      store.shelf().trimSpares();
+      store.shelf().trimSpares(!store.health().room().allows(Use.COPY));
       watched.removeIf(file -> settle(state, file));
       store
           .shelf()

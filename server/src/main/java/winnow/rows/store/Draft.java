@@ -2,6 +2,8 @@ package winnow.rows.store;
 
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
@@ -15,9 +17,11 @@ public final class Draft extends ForwardingFile {
 
   private final Disk disk;
   private final String path;
+  private final LongConsumer beforeWrite;
 
-  Draft(Disk disk, long number) {
+  Draft(Disk disk, long number, LongConsumer beforeWrite) {
     super(disk.create(pathOf(number)));
+    this.beforeWrite = beforeWrite;
     this.disk = disk;
     this.path = pathOf(number);
   }
@@ -33,6 +37,12 @@ public final class Draft extends ForwardingFile {
 
   String path() {
     return path;
+  }
+
+  @Override
+  public void write(long position, ByteBuffer from) {
+    beforeWrite.accept(from.remaining());
+    super.write(position, from);
   }
 
   @Override

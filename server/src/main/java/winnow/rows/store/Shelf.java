@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
@@ -218,7 +219,12 @@ public final class Shelf {
   }
 
   public Draft draft() {
-    return new Draft(disk, drafts.incrementAndGet());
+    return draft(_ -> {});
+  }
+
+  /** One that tells the size of each write first, so that it can be refused. */
+  public Draft draft(LongConsumer beforeWrite) {
+    return new Draft(disk, drafts.incrementAndGet(), beforeWrite);
   }
 
   /** Durably makes a draft this file, in place of any it had. */
@@ -278,11 +284,11 @@ public final class Shelf {
     disk.delete(discarded);
   }
 
-  /** Deletes the spare files that have not been needed during the last few calls. */
-  public void trimSpares() {
+  /** Deletes the spare files that have not been needed during the last few calls, or all. */
+  public void trimSpares(boolean all) {
     List<String> expired;
     synchronized (this) {
-      expired = spares.expire();
+      expired = spares.expire(all);
     }
     expired.forEach(disk::delete);
   }

@@ -58,12 +58,12 @@ final class Spares {
     return false;
   }
 
-  /** Forgets the files that have waited too long, and returns them for deletion. */
-  List<String> expire() {
+  /** Forgets the files that have waited too long, or all, and returns them for deletion. */
+  List<String> expire(boolean all) {
     List<String> expired = new ArrayList<>();
     sweep++;
     firstSweeps.values().removeIf(first -> sweep - first > MOST_SWEEPS);
-    spares.removeIf(spare -> sweep > spare.lastSweep && expired.add(spare.path));
+    spares.removeIf(spare -> (all || sweep > spare.lastSweep) && expired.add(spare.path));
     return expired;
   }
 }

@@ -3,6 +3,7 @@ package winnow.rows.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,14 +20,25 @@ class SparesTest {
     assertThat(spares.renameTo(log)).isFalse();
     disk.create(log.path()).close();
     for (int sweep = 0; sweep < lived; sweep++) {
-      spares.expire();
+      spares.expire(false);
     }
     assertThat(
             spares.offer(log, new SharedFile(disk, new OpenSegments(1, Long.MAX_VALUE), log, null)))
         .isTrue();
     for (int sweep = 0; sweep < waited; sweep++) {
-      assertThat(spares.expire()).isEmpty();
+      assertThat(spares.expire(false)).isEmpty();
     }
-    assertThat(spares.expire()).hasSize(1);
+    assertThat(spares.expire(false)).hasSize(1);
+  }
+
+  @Test
+  void noneWaitsWhenItsRoomIsNeeded(@TempDir Path folder) {
+    LocalDisk disk = new LocalDisk(folder);
+    Spares spares = new Spares(disk);
+    FileId log = FileId.log(1, 2);
+    disk.create(log.path()).close();
+    spares.offer(log, new SharedFile(disk, new OpenSegments(1, Long.MAX_VALUE), log, null));
+
+    assertThat(spares.expire(true)).hasSize(1);
   }
 }
