@@ -77,8 +77,7 @@ class FullDisksTest {
         Connection db = node.connect(0)) {
       Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY, note text)");
       Sql.execute(
-          db,
-          "INSERT INTO t SELECT g, repeat(md5(g::text), 32) FROM generate_series(1, 40000) g");
+          db, "INSERT INTO t SELECT g, repeat(md5(g::text), 32) FROM generate_series(1, 40000) g");
       await(db, "SELECT count(*) FROM t", 40_000);
       long table = node.ledger().state().catalog().tables().get("t").id();
       String call =

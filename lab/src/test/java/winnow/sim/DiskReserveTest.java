@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.SplittableRandom;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.KnownBug;
@@ -167,11 +167,13 @@ class DiskReserveTest {
     KeyedTable t = new KeyedTable(1, 1, Map.of("store.reserveBytes", "1000000"));
     SimNode node = t.node(0);
     LongSummaryStatistics free = new LongSummaryStatistics();
-    node.disk().setFreeBytes(() -> {
-      long bytes = 2_000_000 - bytesIn("drafts/", node, List.of());
-      free.accept(bytes);
-      return bytes;
-    });
+    node.disk()
+        .setFreeBytes(
+            () -> {
+              long bytes = 2_000_000 - bytesIn("drafts/", node, List.of());
+              free.accept(bytes);
+              return bytes;
+            });
     LongColumn noise = LongColumn.of(new SplittableRandom(1).longs(2 * KEYS).toArray());
     t.world.await(t.services(node).ingest().write(1, t.table, Batch.of(noise, noise)));
 

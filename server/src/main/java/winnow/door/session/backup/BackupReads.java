@@ -155,14 +155,19 @@ final class BackupReads {
                         : Identifiers.quote(fields.get(at).name()))
             .collect(Collectors.joining(","));
     Batches raw =
-        new SortedSlices(from, to, fields.size(), (start, end) -> read(
-            state,
-            keysOnly ? "keys" : "raw",
-            table,
-            names + ", _seq, _excluded",
-            start,
+        new SortedSlices(
+            from,
             to,
-            (end < to ? "AND _seq < " + end + " " : "") + "ORDER BY _seq"));
+            fields.size(),
+            (start, end) ->
+                read(
+                    state,
+                    keysOnly ? "keys" : "raw",
+                    table,
+                    names + ", _seq, _excluded",
+                    start,
+                    to,
+                    (end < to ? "AND _seq < " + end + " " : "") + "ORDER BY _seq"));
     List<Field> chunk = List.of(new Field("chunk", Type.BYTEA, true));
     return new Result.CopyOut(
         new CopyWriter(PartChunk.BINARY, chunk, ZoneOffset.UTC),
