@@ -11,6 +11,7 @@ With the leader given up and X cut off, O and the other two elected a leader tha
 Forgetting them instead could go round for ever between two emptied nodes.
 
 That missed a leader that is given up while only paused, and commits after the new answers. So giving up also outranks its incarnation, which each voter hears before it answers again.
+A second record tester (a model) lost the row once more, with an empty node at the paused leader's address. That now outranks it too.
 
 The tester of the ledger fixes (a model) found that `give-up` then spoke of damaged logs, since nobody was listed during the new round. It now says that no voter is awaited.
 The test of a returning leader failed once by its own fault: it read "current" and the incarnation at two moments.

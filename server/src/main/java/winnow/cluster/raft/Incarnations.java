@@ -131,8 +131,8 @@ public final class Incarnations {
   }
 
   /**
-   * Outranks a member that is given up, since it may only be paused, and still lead. Whoever hears
-   * of this takes no more entries from it until it has surveyed again.
+   * Outranks a member that is given up or has lost its address, since it may only be paused, and
+   * still lead. Whoever hears of this takes no more entries from it until it has surveyed again.
    */
   synchronized Incarnation fence(int member) {
     if (of(member).draw() != FENCE_DRAW) {

@@ -329,6 +329,9 @@ final class Surveyor {
     for (int member : roster.replaced()) {
       note(polled, new Lapse(member, null));
       polled.noteEmptied(member);
+      if (!answeredUnder.containsKey(member)) {
+        fenced.add(member);
+      }
     }
     for (int member : silent(polled)) {
       if (givenUp.contains(Integer.toString(member))) {

@@ -47,6 +47,28 @@ class EarlyAnswersTest {
     }
   }
 
+  /** Its process may only be frozen, on a machine that has lost the address. */
+  @Test
+  void aLeaderWhoseAddressAnEmptyNodeHasIsOutranked(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode leader = cluster.leader();
+      List<TestNode> others = cluster.others(leader);
+      int id = leader.id();
+      Incarnation led = leader.claim().incarnation();
+      long version = write(leader, 1);
+      cluster.nodes.forEach(each -> assertThat(version(each)).isEqualTo(version));
+      cluster.nodes.forEach(TestNode::powerOff);
+      leader.wipe();
+
+      leader.start(cluster.links(), null);
+      others.forEach(TestNode::start);
+
+      assertThat(version(others.getFirst())).isEqualTo(version);
+      assertThat(others.getFirst().claim().known().getOrDefault(id, Incarnation.NONE))
+          .isGreaterThan(led);
+    }
+  }
+
   /** The last one may have led, and committed an entry with the early one after its answer. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
