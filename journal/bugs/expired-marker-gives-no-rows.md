@@ -9,3 +9,5 @@
 **Fix.** It is also looked at if it is a row's number from a table with a floor.
 
 **Test.** `FollowingJobsTest.aPositionThatIsAnExpiredRow…`.
+
+**Still open** for a role that reads the marker only through a view. Checking that too refused sound views once any marker had expired, and told whether a hidden row exists, as the tester of the last fixes (a model) showed. It was undone (`aGrantedViewOutlives…`).

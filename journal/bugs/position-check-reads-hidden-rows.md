@@ -9,3 +9,5 @@
 **Fix.** No part of the altered plan runs for such a role, and only a cast to `bigint` is allowed. Both are refused whatever the rows are.
 
 **Test.** `FollowingJobsTest.aRefusalDoesNotDepend…`.
+
+**Still open.** A reader can tell whether one subquery's value in its view would be a void position (`aReaderCannotTell…`). In 4,212 queries of the tester of the last fixes (a model), no constant of the reader's moved that threshold.

@@ -15,3 +15,5 @@ The second part was missing at first: the tester of the last fixes (a model) got
 and only that plan is held against the view's replacement (`norDoesAViewVoidABoundOfItsOwn`). Excusing a start that equals the view's bound would have been shorter, but hides a job's lower position (`aViewsOwnBoundExcuses…`).
 
 **Cost.** One more planning for each such view. A bound on the table itself is still refused if the same statement also reads a replaced view that shows that table's `_seq`.
+
+**Still open.** The second plan also alters a subquery that gives the position, so a view with both can be refused (`aReplacedViewMaySeek…`). The tester of the last fixes (a model) found it. Marking the view's constants in the one real plan was not tried.

@@ -143,7 +143,7 @@ class FollowingJobsTest {
       execute(admin, "ALTER TABLE closes EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
 
       refused("72000", job, "TABLE v");
-      refused("72000", member, "TABLE v");
+      KnownBug.shows("an error 72000", () -> refused("72000", member, "TABLE v"));
     }
   }
 
@@ -164,6 +164,46 @@ class FollowingJobsTest {
       }
       refused("22023", member, "SELECT id FROM w WHERE seq >= total::numeric(2, 1)");
       refused("22023", member, "SELECT id FROM w WHERE seq >= total::numeric(2, 2)");
+    }
+  }
+
+  @Test
+  void aGrantedViewOutlivesTheExpiryOfOtherMarkers() throws SQLException {
+    execute(admin, "CREATE TABLE closes (day int PRIMARY KEY); INSERT INTO closes VALUES (1)");
+    execute(admin, "ALTER TABLE closes EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+    execute(admin, "INSERT INTO closes VALUES (2); COMMIT; INSERT INTO t VALUES (3)");
+    execute(admin, "CREATE VIEW v AS SELECT id FROM t, closes c WHERE day = 2 AND t._seq > c._seq");
+    try (Connection member = memberWhoReads("v")) {
+      assertThat(rows(member, "TABLE v")).containsExactly("3");
+    }
+  }
+
+  @Test
+  void aReplacedViewMaySeekItsPositionByAConstantBound() throws SQLException {
+    execute(admin, "CREATE TABLE marks (pos int PRIMARY KEY); INSERT INTO marks VALUES (1), (0)");
+    execute(admin, "CREATE VIEW v AS SELECT id FROM t");
+    long last = number(admin, "SELECT max(_seq) FROM marks");
+    execute(
+        admin,
+        "CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE _seq >= (SELECT pos FROM marks WHERE _seq >= "
+            + last
+            + ")");
+
+    KnownBug.shows("more than one row", () -> assertThat(rows(admin, "TABLE v")).hasSize(2));
+  }
+
+  @Test
+  void aReaderCannotTellWhetherAHiddenTotalWouldBeAVoidPosition() throws SQLException {
+    execute(admin, COPY + SWAP);
+    String view =
+        "CREATE VIEW %s AS SELECT _seq AS seq, (SELECT min(id * %d) FROM t) AS total FROM t WHERE id < 0;";
+    execute(admin, view.formatted("low", 1) + view.formatted("high", 1000));
+    try (Connection member = memberWhoReads("low, high")) {
+      assertThat(rows(member, "SELECT seq FROM high WHERE seq >= total")).isEmpty();
+
+      KnownBug.shows(
+          "SQLSTATE 22023",
+          () -> assertThat(rows(member, "SELECT seq FROM low WHERE seq >= total")).isEmpty());
     }
   }
 

@@ -33,6 +33,7 @@ record StartPositions(Query query) {
     Plan source = bound.source();
     boolean mayHaveExpired =
         source != null
+            && mayRead(source)
             && Plans.scans(source).anyMatch(scan -> VoidPositions.floor(query, scan) > 0);
     if (!voided.mayExist() && !(voided.ofTable() && mayHaveExpired)) {
       return 0;
@@ -65,10 +66,7 @@ record StartPositions(Query query) {
         new Plan.Limit(new Plan.Sort(starts, List.of(SortKey.ascending(seq))), number(1), null);
     if (floor == 0 && !mayRead(source)) {
       boolean isSafeToRun = voided.ofTable() && isOneTotal(source) && isUnaltered(bound.position());
-      long hidden = isSafeToRun ? numberIn(run(least)) : 0;
-      if (hidden == 0 && mayHaveExpired) {
-        throw ExpiredRows.positionIsHidden();
-      } else if (!isSafeToRun || voided.refusal(hidden) != null) {
+      if (!isSafeToRun || voided.refusal(numberIn(run(least))) != null) {
         throw VoidPositions.refusalOfHidden();
       }
       return 0;
