@@ -20,3 +20,5 @@ The test of a returning leader failed once by its own fault: it read "current" a
 
 **Cost.** A full restart takes one more round of questions, about 100 ms. A voter that answers and then dies before the last one is back is now awaited.
 A voter that was given up cannot use its restart note when it returns.
+
+In 5 of 24 rounds, the tester of the last fixes (a model) saw `give-up` name a running voter, likely one whose answer had just been forgotten. A voter is now named only if it has never answered, or the last question to it failed. No test shows that.

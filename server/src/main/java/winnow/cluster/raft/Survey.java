@@ -81,10 +81,6 @@ final class Survey {
     outdated.add(member);
   }
 
-  boolean isOutdated(int member) {
-    return hasAnswered(member) && outdated.contains(member);
-  }
-
   void addLeader(int member, LogStatus status) {
     add(member, status);
     ledTerm = Math.max(ledTerm, status.term());

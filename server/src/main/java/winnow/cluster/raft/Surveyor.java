@@ -82,7 +82,8 @@ final class Surveyor {
   private final Set<Integer> asking = new HashSet<>();
   private final Set<Integer> fenced = new HashSet<>();
   private final Set<Lapse> lapses = new HashSet<>();
-  private final Set<Integer> unreachable = new HashSet<>();
+  private final Set<Integer> answering = new HashSet<>();
+
   private final Set<String> probing = new HashSet<>();
   private @Nullable Survey survey;
   private boolean closed;
@@ -181,6 +182,7 @@ final class Surveyor {
     stored.clear();
     lapses.clear();
     fenced.clear();
+    answering.clear();
     alone = own.voters().isOnly(roster.self());
     begunAtMillis = host.nowMillis();
     complainAtMillis = begunAtMillis + Absentees.NOTABLE_MILLIS;
@@ -249,10 +251,10 @@ final class Surveyor {
   private void answered(Survey polled, int member, @Nullable LogClaim claim, int lapsesBefore) {
     asking.remove(member);
     if (claim == null) {
-      unreachable.add(member);
+      answering.remove(member);
       return;
     }
-    unreachable.remove(member);
+
     incarnations.learn(claim.known());
     committed = Math.max(committed, claim.committed());
     if (!incarnations.isKnownIn(claim.known())) {
@@ -262,6 +264,7 @@ final class Surveyor {
     if (survey == polled) {
       answeredUnder.put(member, claim.incarnation());
       fenced.remove(member);
+      answering.add(member);
     }
     if (claim.leads()) {
       polled.addLeader(member, claim.status());
@@ -400,7 +403,7 @@ final class Surveyor {
     List<Absentee> absent = new ArrayList<>();
     boolean asksAgain = false;
     for (int id : hasEnoughLogs(survey) ? survey.absent() : silent(survey)) {
-      if (survey.isOutdated(id) && !unreachable.contains(id)) {
+      if (answering.contains(id)) {
         // It is only being asked again, so no operator should give it up.
         asksAgain = true;
         continue;
@@ -414,7 +417,7 @@ final class Surveyor {
     for (String link : strangers()) {
       absent.add(new Absentee(link, "the node with the link address " + link));
     }
-    if (absent.isEmpty() && asksAgain && hasEnoughLogs(survey)) {
+    if (absent.isEmpty() && asksAgain) {
       return Absentees.NONE;
     }
     return new Absentees(
