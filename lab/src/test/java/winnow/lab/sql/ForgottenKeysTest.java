@@ -89,6 +89,20 @@ class ForgottenKeysTest {
     }
   }
 
+  @Test
+  void aLiveReadStartsOverIfKeysGoUnderIt() throws SQLException {
+    execute(db, "CREATE TABLE live (day int PRIMARY KEY); INSERT INTO live VALUES (1)");
+    execute(db, "ALTER TABLE live EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    execute(db, "ALTER TABLE live CLOSE day BEFORE 2");
+    String lateScan =
+        "SELECT count(*) FROM (SELECT g FROM generate_series(1, 2000000) g WHERE md5(g::text) = '' UNION ALL SELECT day FROM keys.live) u";
+    long keys = 1;
+    while (keys == 1) {
+      keys = number(db, lateScan);
+    }
+    assertThat(keys).isZero();
+  }
+
   /** The watermark stays the same throughout. */
   @Test
   void onlyABlockThatBeganBeforeTheKeysWentIsRefused() throws SQLException {
