@@ -13,4 +13,4 @@
 **Test.** `ExpiryTest.aHalfReadCursorWhoseKeysAreForgottenEndsWholeOrWithARefusal`.
 
 **A plain count met it too.** `SpentKeysTest` polls `count(*)` of `keys.t` while the keys go, and failed once in a full check. A live read that has given no row now starts over (`ForgottenKeysTest.aLiveReadStartsOver…`).
-If the watermark has risen meanwhile it is still refused, since a removal changes the catalog that its plan was checked against.
+A first attempt restarted it within the engine, which works only while the watermark stands. `RestartedRead` plans it anew.

@@ -1,7 +1,9 @@
 package winnow.cluster.ledger;
 
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.WinnowException;
 import winnow.base.wire.ClusterLevel;
+import winnow.cluster.ledger.catalog.RowFloor;
 
 /**
  * When a table last lost stubs. That takes no sequence number, so one watermark can have had more
@@ -10,6 +12,18 @@ import winnow.base.wire.ClusterLevel;
  * @param index of its entry
  */
 public record StubRemoval(long watermark, long index) {
+  private static final String FORGOTTEN = " have been forgotten since";
+
+  public static WinnowException refusal(long watermark, String hint) {
+    return new WinnowException(
+        RowFloor.EXPIRED, "keys that this read needs at watermark " + watermark + FORGOTTEN, hint);
+  }
+
+  public static boolean isRefusal(WinnowException failure) {
+    return failure.state().equals(RowFloor.EXPIRED)
+        && String.valueOf(failure.getMessage()).endsWith(FORGOTTEN);
+  }
+
   /** Null if none is noted. */
   public static @Nullable StubRemoval last(Catalog catalog, long table) {
     String value = catalog.properties().get(property(table));

@@ -163,7 +163,8 @@ public final class SessionQuery {
           session.transaction().unpin();
           return attempt(arguments, isOnlyReader);
         },
-        isOnlyReader);
+        isOnlyReader,
+        session.variables().asOf() == null);
   }
 
   /** What a block learns of its tables must hold for its later reads of them. */
@@ -223,10 +224,7 @@ public final class SessionQuery {
                     table -> !outsider || mayRead(access, state.catalog(), table),
                     mayMove == null || variables.asOf() != null || state != real
                         ? null
-                        : (later, to) ->
-                            mayMove.getAsBoolean()
-                                && (to == watermark || isOfOneCatalog(real, later))
-                                && move(later, to),
+                        : (later, to) -> mayMove.getAsBoolean() && move(real, later, to),
                     variables.asOf() == null ? transaction.pinnedIndex() : 0));
     return outsider && plan.viewsMayFail() ? new ValuelessErrors(rows) : rows;
   }
@@ -236,14 +234,11 @@ public final class SessionQuery {
     return table != null && access.has(catalog, Privilege.SELECT, table.name());
   }
 
-  /**
-   * Later rows are read only under the catalog that the plan and the rights were checked against.
-   */
-  private static boolean isOfOneCatalog(LedgerState from, LedgerState later) {
-    return later.catalog().version() == from.catalog().version();
-  }
-
-  private boolean move(LedgerState later, long watermark) {
+  /** The plan and the rights hold only for the catalog that they were checked against. */
+  private boolean move(LedgerState from, LedgerState later, long watermark) {
+    if (later.catalog().version() != from.catalog().version()) {
+      return false;
+    }
     session.transaction().unpin();
     session.transaction().pin(watermark, later.index());
     return true;

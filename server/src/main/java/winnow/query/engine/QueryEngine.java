@@ -196,16 +196,7 @@ public interface QueryEngine {
 
     /** The same for any watermark that the state has reached. */
     Context movedTo(LedgerState later, long to) {
-      return to > watermark ? in(later, to) : this;
-    }
-
-    /** The same for the keys that a later state has at this watermark, or else at its own. */
-    Context withKeysOf(LedgerState later) {
-      return in(later, Math.max(watermark, later.watermark()));
-    }
-
-    private Context in(LedgerState later, long to) {
-      return move != null && move.test(later, to)
+      return to > watermark && move != null && move.test(later, to)
           ? new Context(
               later,
               to,

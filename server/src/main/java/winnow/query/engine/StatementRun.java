@@ -10,10 +10,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.RunningReads;
-import winnow.cluster.ledger.StubRemoval;
-import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Ticket;
 import winnow.query.exec.vector.Vectors;
@@ -90,45 +87,26 @@ final class StatementRun implements Batches {
     while (true) {
       Query query = new Query(shared, context, arguments, ticket);
       rows = query.yielding(() -> open(query));
-      QueryEngine.Context again = null;
+      boolean fromTable = false;
       try {
         return rows.next();
       } catch (Ticket.MustWait _) {
         rows = Batches.of(List.of());
       } catch (WinnowException failure) {
-        boolean fromTable =
+        fromTable =
             failure.state().equals(SqlState.OUT_OF_MEMORY)
                 && compiled.mayStartOver()
                 && KeptPlans.regroupsMany(query);
-        again =
-            fromTable
-                ? query.context().withoutCache()
-                : afterForgottenKeys(query.context(), failure);
-        if (again != null) {
+        if (fromTable) {
           continue;
         }
         throw failure;
       } finally {
-        context = again == null ? query.context() : again;
+        context = fromTable ? query.context().withoutCache() : query.context();
       }
       ticket.awaitRestart();
       context = context.movedTo(shared.ledger().state());
     }
-  }
-
-  /** Null unless spent keys went under a live read, which can start over without them. */
-  private QueryEngine.@Nullable Context afterForgottenKeys(
-      QueryEngine.Context failed, WinnowException failure) {
-    LedgerState now = shared.ledger().state();
-    boolean keysWent =
-        compiled.tables().stream()
-            .map(table -> StubRemoval.last(now.catalog(), table))
-            .anyMatch(removal -> removal != null && removal.index() > failed.sinceIndex());
-    if (!keysWent || !failure.state().equals(RowFloor.EXPIRED) || !compiled.mayStartOver()) {
-      return null;
-    }
-    QueryEngine.Context moved = failed.withKeysOf(now);
-    return moved.sinceIndex() == now.index() ? moved : null;
   }
 
   private Batches open(Query query) {

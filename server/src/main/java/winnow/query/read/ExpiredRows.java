@@ -59,10 +59,8 @@ public final class ExpiredRows {
                         && one instanceof Condition.OnLongs values
                         && !values.passesAny(Long.MIN_VALUE, bound - 1));
     if (!skipsSpent && pushdown.firstSeq() < lifetime.floor().freed()) {
-      throw new WinnowException(
-          RowFloor.EXPIRED,
-          "keys that this read needs at watermark %d have been forgotten since"
-              .formatted(watermark),
+      throw StubRemoval.refusal(
+          watermark,
           "Read at a later watermark, or only the keys from %s on."
               .formatted(lifetime.closed().text(scan.table(), bound)));
     }
