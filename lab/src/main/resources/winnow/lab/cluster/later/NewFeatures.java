@@ -55,6 +55,9 @@ final class NewFeatures {
   private boolean isAnswered() {
     List<Member> others =
         ledger.state().cluster().active().stream().filter(m -> m.id() != ledger.self()).toList();
+    if (others.isEmpty()) {
+      return false;
+    }
     int peer = others.get(ledger.self() % others.size()).id();
     return WinnowException.await(host.network().call(peer, new Ask(), PAUSE_MILLIS));
   }
