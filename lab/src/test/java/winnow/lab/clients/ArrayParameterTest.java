@@ -71,6 +71,9 @@ class ArrayParameterTest {
     String jit =
         "\n SELECT\n current_setting('jit') AS cur,\n set_config('jit', 'off', false) AS new\n";
     assertThat(Sql.rows(db, jit)).singleElement().asString().startsWith("off");
+    Sql.execute(db, "SET jit = on");
+    assertThat(Sql.rows(db, jit)).singleElement().asString().startsWith("on");
+    Sql.execute(db, "RESET jit");
     try (PreparedStatement query =
         db.prepareStatement(
             """

@@ -35,12 +35,12 @@ record AsyncpgQuery(Pattern start, String restated, Map<Integer, Integer> arrayO
           """,
           Map.of(0, OID_ARRAY));
 
-  /** The setting has no effect here. Told that it was off, the driver leaves it as it is. */
+  /** The setting has no effect here and the driver would put it back, so it is only read. */
   private static final AsyncpgQuery JIT_OFF =
       new AsyncpgQuery(
           spaced(
               " SELECT current_setting\\('jit'\\) AS cur, set_config\\('jit', 'off', false\\) AS new \\z"),
-          "SELECT 'off' AS cur, 'off' AS \"new\"",
+          "SELECT current_setting('jit') AS cur, current_setting('jit') AS \"new\"",
           Map.of());
 
   private static final List<AsyncpgQuery> ALL = List.of(TYPES, JIT_OFF);
