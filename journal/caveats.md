@@ -37,6 +37,6 @@ A reviewer (a model) listed 45 places where the manual of 0.6.0 promised less th
 | 35 | The target rate | No bug of correctness. sizing.md has what was measured. |
 | 36 | Rows end | No bug, since an admin asks for it. The pages now agree. |
 | 37 | Reads that never succeed | See the known issues for what is left. |
-| 38 | A majority refuses work | Mended: [lost appends refuse writes](bugs/lost-appends-refuse-writes.md), [repair fills the disks](bugs/repair-fills-the-disks.md). **Not examined:** a closing that waits behind overlapping loads, and `23514` after `40003`. |
+| 38 | A majority refuses work | Mended: [lost appends refuse writes](bugs/lost-appends-refuse-writes.md), [repair fills the disks](bugs/repair-fills-the-disks.md), [overlapping loads starve a closing](bugs/overlapping-loads-starve-a-closing.md). `23514` after `40003` is no bug: a closed period's keys may go, so its resends cannot be judged. The closing is a fence, so a look-up after it tells for good whether the rows are stored. |
 | 39 | The promise check | Mended for errors and zones: [promise check excuses errors](bugs/promise-check-excuses-errors.md). promises.md lists what it leaves out. |
 | 40 to 45 | Pages that disagree | Corrected |

@@ -16,6 +16,7 @@ import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Backlog;
+import winnow.cluster.ledger.BacklogWait;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
@@ -49,6 +50,7 @@ public final class LifetimeRules {
   private static final Map<String, String> SETTINGS = Map.of("statement_timeout", "60000");
 
   private final Sessions node;
+  private final BacklogWait backlog;
   private final AtomicBoolean busy = new AtomicBoolean();
 
   /** By table id, the floor below which nothing was left to expire. */
@@ -59,6 +61,7 @@ public final class LifetimeRules {
 
   private LifetimeRules(Sessions node) {
     this.node = node;
+    backlog = new BacklogWait(node.ledger());
   }
 
   public static void start(Sessions node) {
@@ -121,21 +124,36 @@ public final class LifetimeRules {
     }
   }
 
+  private void closeAll(long nowMillis) {
+    if (!closeIdle(nowMillis)) {
+      attempt("Closing periods", backlog::await);
+      if (!closeIdle(nowMillis)) {
+        return;
+      }
+    }
+    backlog.reset();
+  }
+
   /**
    * Many tables share an entry, since each such entry makes all writers report their rows again.
+   *
+   * @return false if a closing is due in a table in which a large transaction is showing
    */
-  private void closeAll(long nowMillis) {
+  private boolean closeIdle(long nowMillis) {
     LedgerState state = node.ledger().state();
     List<CatalogCommit.Step> steps = new ArrayList<>();
+    List<CatalogCommit.Step> blocked = new ArrayList<>();
     for (Table table : ruled) {
+      List<CatalogCommit.Step> due = Backlog.hasRowsOf(state, table.id()) ? blocked : steps;
       attempt(
           "Closing table " + table.name(),
-          () -> steps.addAll(PeriodClosing.byRule(state, table, nowMillis)));
+          () -> due.addAll(PeriodClosing.byRule(state, table, nowMillis)));
     }
     for (List<CatalogCommit.Step> some : Lists.partition(steps, CLOSING_STEPS_AT_ONCE)) {
       CatalogCommit commit = new CatalogCommit(List.copyOf(some), List.of());
       attempt("Closing periods", () -> WinnowException.await(node.ledger().propose(commit)));
     }
+    return blocked.isEmpty();
   }
 
   private void expire(Table table, CountedTime now) {

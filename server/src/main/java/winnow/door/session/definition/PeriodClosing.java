@@ -10,7 +10,6 @@ import winnow.base.row.TableOption;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Times;
-import winnow.cluster.ledger.Backlog;
 import winnow.cluster.ledger.CatalogCommit.Step;
 import winnow.cluster.ledger.ClosingCommand;
 import winnow.cluster.ledger.LedgerState;
@@ -54,7 +53,7 @@ record PeriodClosing(Sessions node, CatalogEdit edit) {
   /** The two steps that a table's close_after asks for at this time, or none. */
   static List<Step> byRule(LedgerState state, Table table, long nowMillis) {
     String after = table.option(TableOption.CLOSE_AFTER);
-    if (after == null || Backlog.hasRowsOf(state, table.id())) {
+    if (after == null) {
       return List.of();
     }
     int column = table.column(TableOption.CLOSE_COLUMN);

@@ -16,6 +16,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Backlog;
+import winnow.cluster.ledger.BacklogWait;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
@@ -35,8 +36,6 @@ import winnow.rows.ingest.RowWrite;
  */
 final class Commit {
   private static final List<Field> MARKER = List.of(new Field("marker", Type.INT8, true));
-
-  private static final long RETRY_MILLIS = 1_000;
 
   private final Sessions node;
   private final Changes changes;
@@ -100,13 +99,14 @@ final class Commit {
     changes.adoptEquals(node.ledger().state().catalog());
     Map<Table, List<Chunk>> tables = tables();
     Set<Long> stored = RowsSize.of(tables.values()).isLarge() ? fillNewTables(tables) : Set.of();
+    BacklogWait backlog = new BacklogWait(node.ledger());
     while (true) {
       try {
         Map<Table, List<Chunk>> rest = Maps.filterKeys(tables, one -> !stored.contains(one.id()));
         return finish(changes.steps(), rest, List.copyOf(tables.keySet()));
       } catch (WinnowException failure) {
         if (failure.state().equals(Backlog.BUSY)) {
-          awaitBacklog();
+          backlog.await();
         } else if (failure.state().equals(CatalogCommit.CONFLICT)
             && stored.isEmpty()
             && changes.adoptEquals(node.ledger().state().catalog())) {
@@ -128,17 +128,6 @@ final class Commit {
       writer.writeOutOfSight(Pieces.inOrder(made));
     }
     return made.keySet().stream().map(Table::id).collect(Collectors.toSet());
-  }
-
-  /** Waits until some large transaction is numbered to its end, or for a while. */
-  private void awaitBacklog() {
-    Set<Long> known = WinnowException.await(node.ledger().read()).order().backlog().keySet();
-    WinnowException.await(
-        node.ledger()
-            .await(
-                state -> known.isEmpty() || !state.order().backlog().keySet().containsAll(known),
-                RETRY_MILLIS)
-            .handle((_, _) -> true));
   }
 
   /** Each table that has rows, as the transaction leaves it. */
