@@ -9,8 +9,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
+import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 import winnow.lab.faults.HalfCut;
 import winnow.lab.faults.Rig;
@@ -33,21 +33,34 @@ class HalfCutConsumerTest {
             "CREATE SUBSCRIPTION s CONNECTION '%s' TOPIC 't' INTO t WITH (consumers 1)"
                 .formatted(broker.plain));
         consumer = Sql.rows(db, "SELECT nodes FROM sys.subscriptions").getFirst();
+        Sql.execute(
+            db,
+            "CREATE SUBSCRIPTION far CONNECTION '127.0.0.1:%s' TOPIC 't' INTO t WITH (consumers 1)"
+                .formatted(ProcessCluster.freePort(1)));
       }
       int bridge = HalfCut.of(rig, consumer).bridge();
       awaitRows(rig, bridge, "INSERT INTO t VALUES (0)", "TABLE t");
 
-      KnownBug.shows(
-          SYMPTOM,
-          () -> {
-            // Several, since another node stands in if the consumer briefly counts as down.
-            for (int id = 1; id <= 10; id++) {
-              awaitRows(rig, bridge, "SELECT 1 FROM sys.nodes WHERE up AND id = " + consumer);
-              broker.send("t", "", "{\"id\":" + id + "}");
-              broker.flush();
-              requireStored(rig, bridge, id);
-            }
-          });
+      // Several, since another node stands in if the consumer briefly counts as down.
+      for (int id = 1; id <= 10; id++) {
+        awaitRows(rig, bridge, "SELECT 1 FROM sys.nodes WHERE up AND id = " + consumer);
+        broker.send("t", "", "{\"id\":" + id + "}");
+        broker.flush();
+        requireStored(rig, bridge, id);
+      }
+
+      broker.send("t", "", "{\"id\":11,\"fee\":1}");
+      broker.flush();
+      awaitRows(rig, bridge, "TABLE s_rejected");
+      try (Connection db = rig.cluster().connect(bridge)) {
+        Sql.execute(db, "ALTER SUBSCRIPTION s SET (unknown_fields skip, enabled false)");
+        Sql.execute(db, "ALTER SUBSCRIPTION s RETRY REJECTED");
+      }
+      requireStored(rig, bridge, 11);
+
+      // So it is with a consumer that reaches no broker.
+      awaitRows(
+          rig, bridge, "SELECT 1 FROM sys.subscriptions WHERE name = 'far' AND nodes LIKE '%,%,%'");
     }
   }
 

@@ -15,6 +15,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.wire.ClusterLevel;
 import winnow.door.session.definition.Subscription;
@@ -26,6 +27,7 @@ import winnow.door.session.definition.Subscription;
  * nothing of what is stored.
  */
 final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
   private static final Duration ASK = Duration.ofSeconds(10);
 
   /**
@@ -47,6 +49,11 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
       return new Position(offset, epoch, true, stillEarly);
     }
 
+    /** Never true of a place in a tail that was lost before the other was read. */
+    boolean isPast(Position other) {
+      return offset > other.offset && epoch.orElse(-1) >= other.epoch.orElse(-1);
+    }
+
     boolean isAt(Position other) {
       return offset == other.offset && epoch.equals(other.epoch);
     }
@@ -58,6 +65,12 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   private final TopicStart start;
   private final Map<Integer, Position> stored = new TreeMap<>();
 
+  /** What was stored after leaving, when Kafka takes no commit. Else a slow node never gets on. */
+  private final Map<Integer, Position> storedOutside = new HashMap<>();
+
+  private boolean subscribed = true;
+  private boolean joined;
+
   GroupOffsets(Subscription subscription, KafkaTopic topic, TopicStart start) {
     this.subscription = subscription;
     this.topic = topic;
@@ -67,13 +80,40 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   }
 
   /** Takes part in the group, which may change the partitions. */
-  Map<Integer, Position> poll() {
+  synchronized Map<Integer, Position> poll() {
+    if (!subscribed) {
+      consumer.subscribe(List.of(topic.name()), this);
+      subscribed = true;
+    }
     consumer.poll(Duration.ofMillis(stored.isEmpty() ? 200 : 0));
     return new TreeMap<>(stored);
   }
 
+  /** Whether the group has given it a share, be that empty. */
+  synchronized boolean hasJoined() {
+    return joined;
+  }
+
+  /** Hands its partitions to the other members until the next poll. Any thread may call it. */
+  synchronized void leave() {
+    if (subscribed) {
+      subscribed = false;
+      joined = false;
+      try {
+        consumer.unsubscribe();
+      } catch (KafkaException failure) {
+        LOG.warn(
+            "A consumer of {} could not leave its group: {}", topic.name(), failure.getMessage());
+      }
+    }
+  }
+
   /** Notes that all before these positions is acknowledged. */
-  void advance(Map<Integer, Position> positions) {
+  synchronized void advance(Map<Integer, Position> positions) {
+    if (!subscribed) {
+      storedOutside.putAll(positions);
+      return;
+    }
     stored.putAll(positions);
     // One that fails, as during a rebalance, is made good by the next.
     consumer.commitAsync(commits(), (_, _) -> {});
@@ -100,8 +140,11 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     Map<TopicPartition, OffsetAndMetadata> commits =
         consumer.committed(Set.copyOf(partitions), ASK);
     for (TopicPartition partition : partitions) {
-      stored.put(partition.partition(), resume(partition.partition(), commits.get(partition)));
+      Position committed = resume(partition.partition(), commits.get(partition));
+      Position own = storedOutside.remove(partition.partition());
+      stored.put(partition.partition(), own != null && own.isPast(committed) ? own : committed);
     }
+    joined = true;
   }
 
   Position start(int partition) {
@@ -152,8 +195,7 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     try {
       consumer.commitSync(commits(), ASK);
     } catch (KafkaException failure) {
-      LoggerFactory.getLogger(GroupOffsets.class)
-          .info("Some messages of {} will be read again: {}", topic.name(), failure.getMessage());
+      LOG.info("Some messages of {} will be read again: {}", topic.name(), failure.getMessage());
     }
     onPartitionsLost(partitions);
   }
@@ -164,7 +206,8 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    subscribed = false;
     consumer.close();
   }
 }

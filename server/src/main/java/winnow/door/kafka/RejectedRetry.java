@@ -46,6 +46,7 @@ final class RejectedRetry {
   private final Session writer;
   private final MessageRows rows;
   private final KafkaBudget budget;
+  private final Progress progress;
 
   /** Each message in hand, with the key of its rejected row. */
   private final Map<KafkaMessage, Rejections.Key> inHand = new LinkedHashMap<>();
@@ -57,12 +58,14 @@ final class RejectedRetry {
       Subscription subscription,
       Session writer,
       MessageRows rows,
-      KafkaBudget budget) {
+      KafkaBudget budget,
+      Progress progress) {
     this.sessions = sessions;
     this.subscription = subscription;
     this.writer = writer;
     this.rows = rows;
     this.budget = budget;
+    this.progress = progress;
   }
 
   static boolean isDue(Catalog catalog, Subscription subscription) {
@@ -78,7 +81,8 @@ final class RejectedRetry {
             sessions, Map.of("winnow.fresh", "on", QueryEngine.CHECK_POSITIONS, "off"))) {
       Portal[] waiting = new Portal[1];
       @Nullable Batch[] next = new Batch[1];
-      reader.run(
+      read(
+          reader,
           () ->
               waiting[0] =
                   reader.start(
@@ -86,7 +90,7 @@ final class RejectedRetry {
                       List.of(Argument.text(subscription.topic()))));
       try (Portal portal = waiting[0]) {
         do {
-          reader.run(() -> next[0] = portal.next());
+          read(reader, () -> next[0] = portal.next());
           Batch batch = next[0];
           for (int row = 0; batch != null && row < batch.rows(); row++) {
             hold(batch, row);
@@ -102,6 +106,10 @@ final class RejectedRetry {
             PREFIX + subscription.group(), String.valueOf(subscription.retryMicros()));
     WinnowException.await(sessions.ledger().propose(new Command.Provided(writer.premises(), done)));
     return stored;
+  }
+
+  private void read(Session reader, Runnable step) {
+    progress.untimed(() -> reader.run(step));
   }
 
   /**
@@ -181,6 +189,7 @@ final class RejectedRetry {
     inHand.clear();
     bytesInHand = 0;
     budget.close();
+    progress.endRound(true);
     return delivery.rows();
   }
 

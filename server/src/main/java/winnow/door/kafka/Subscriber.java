@@ -48,6 +48,10 @@ final class Subscriber {
   private final Counter leftOut;
   private final Counter failures;
   private final AtomicLong lag = new AtomicLong();
+  private final Progress progress;
+  private volatile @Nullable GroupOffsets membership;
+  private volatile boolean replaceable;
+  private long alarmedMillis;
   private @Nullable Gauge lagGauge;
   private volatile String status = "connecting";
   private long pauseMillis = FIRST_PAUSE_MILLIS;
@@ -63,6 +67,8 @@ final class Subscriber {
     this.subscription = subscription;
     this.keys = keys;
     this.budget = budget;
+    progress = new Progress(host::nowMillis);
+    alarmedMillis = host.nowMillis();
     stored = counter("winnow.kafka.rows");
     rejected = counter("winnow.kafka.rejected");
     failures = counter("winnow.kafka.failures");
@@ -82,7 +88,8 @@ final class Subscriber {
     return start(
         (_, session, rows) -> {
           stored.increment(
-              (double) new RejectedRetry(sessions, subscription, session, rows, budget).run());
+              (double)
+                  new RejectedRetry(sessions, subscription, session, rows, budget, progress).run());
           stop();
         });
   }
@@ -93,7 +100,31 @@ final class Subscriber {
   }
 
   String status() {
-    return status;
+    return progress.isStalled() ? status + "; stalled" : status;
+  }
+
+  boolean needsStandIn(boolean hasOne) {
+    return stopped.getCount() > 0 && (hasOne ? !progress.hasRecovered() : progress.isStalled());
+  }
+
+  /**
+   * Does what its own thread cannot while that hangs: raises the alarm, and gives up its
+   * partitions.
+   *
+   * @param othersWork whether a node that is not stalled would take them
+   */
+  void attend(boolean othersWork) {
+    replaceable = othersWork;
+    if (progress.isStalled() && host.nowMillis() - alarmedMillis > Progress.PATIENCE_MILLIS) {
+      alarmedMillis = host.nowMillis();
+      failures.increment();
+      LOG.warn("The consumer of {} is {}", subscription, status());
+    }
+    GroupOffsets group = membership;
+    if (group != null && othersWork && progress.hangs()) {
+      membership = null;
+      PasswordKeys.OWN_THREAD.execute(group::leave);
+    }
   }
 
   /** Asks it to stop after the messages it is storing. */
@@ -115,6 +146,7 @@ final class Subscriber {
         Subscription withPasswords = keys.unseal(subscription);
         work.run(withPasswords, session, new MessageRows(withPasswords, sessions.memory()));
       } catch (IOException | RuntimeException failure) {
+        progress.endRound(false);
         Throwable cause = failure.getCause();
         status =
             "retrying: " + failure.getMessage() + (cause == null ? "" : ": " + cause.getMessage());
@@ -159,12 +191,16 @@ final class Subscriber {
         long lookedMillis = host.nowMillis();
         long soundMillis = lookedMillis;
         while (stopped.getCount() > 0 && topic.partitions() > 0 && !start.isReplacedBy(topic)) {
+          membership = group;
           String trouble = reader.sweep(topic);
+          progress.endRound(trouble.isEmpty() && group.hasJoined());
           long now = host.nowMillis();
           if (trouble.isEmpty()) {
             soundMillis = now;
             status = reader.status();
           } else if (now - soundMillis > TROUBLE_PATIENCE_MILLIS) {
+            // Another node may reach what this one cannot, and needs the time to show it.
+            pauseMillis = replaceable ? LONGEST_PAUSE_MILLIS : pauseMillis;
             throw new IOException(trouble);
           } else {
             status = "retrying: " + trouble;
@@ -233,5 +269,6 @@ final class Subscriber {
     rejected.increment(delivery.rejections().size());
     leftOut.increment((double) delivery.leftOut());
     pauseMillis = FIRST_PAUSE_MILLIS;
+    progress.endStep();
   }
 }

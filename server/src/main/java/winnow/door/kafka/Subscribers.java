@@ -2,23 +2,22 @@ package winnow.door.kafka;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.hash.Hashing;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
+import winnow.base.host.Loop;
 import winnow.base.host.MemoryPool;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.catalog.StoredSubscription;
 import winnow.door.session.Sessions;
 import winnow.door.session.definition.Subscription;
@@ -28,6 +27,8 @@ import winnow.door.session.definition.Subscription;
  * group then shares out the partitions. No class of Kafka's is loaded before that.
  */
 public final class Subscribers {
+  private static final long WATCH_MILLIS = 500;
+
   /**
    * A subscription as this node sees it.
    *
@@ -38,11 +39,11 @@ public final class Subscribers {
   public record Status(Subscription subscription, String nodes, String here, boolean retrying) {}
 
   /** A subscription at one revision, whose sessions store nothing under any other. */
-  private record Job(Subscription subscription, long revision, boolean retry) {
-    static Job of(Subscription subscription, Catalog catalog, boolean retry) {
+  private record Job(Subscription subscription, long revision, Duty duty) {
+    static Job of(Subscription subscription, Catalog catalog, Duty duty) {
       StoredSubscription stored =
           Objects.requireNonNull(catalog.subscriptions().get(subscription.id()));
-      return new Job(subscription, stored.revision().version(), retry);
+      return new Job(subscription, stored.revision().version(), duty);
     }
   }
 
@@ -52,6 +53,7 @@ public final class Subscribers {
   private final PasswordKeys keys;
   private final Map<Job, Subscriber> running = new ConcurrentHashMap<>();
   private @Nullable LedgerState seen;
+  private CompletableFuture<?> reports = CompletableFuture.completedFuture(null);
 
   public Subscribers(Host host, Ledger ledger) {
     this.host = host;
@@ -76,9 +78,9 @@ public final class Subscribers {
             (_, seal) ->
                 CompletableFuture.supplyAsync(
                     () -> keys.seal(seal.subscription()), PasswordKeys.OWN_THREAD));
-    ledger
-        .replica()
-        .subscribeToClusterAndCatalog(host.loop("subscriptions"), state -> follow(state, sessions));
+    Loop loop = host.loop("subscriptions");
+    ledger.replica().subscribeToClusterAndCatalog(loop, state -> follow(state, sessions));
+    loop.every(WATCH_MILLIS, this::watch);
   }
 
   public List<Status> statuses(LedgerState state) {
@@ -86,7 +88,7 @@ public final class Subscribers {
         .map(
             subscription -> {
               String nodes =
-                  chosen(subscription, state).stream()
+                  Duty.CONSUME.nodes(subscription, state).stream()
                       .sorted()
                       .map(String::valueOf)
                       .collect(joining(","));
@@ -100,20 +102,18 @@ public final class Subscribers {
   }
 
   private String here(Subscription subscription, Catalog catalog) {
-    Subscriber own = running.get(Job.of(subscription, catalog, false));
+    Subscriber own = running.get(Job.of(subscription, catalog, Duty.CONSUME));
     return own != null ? own.status() : subscription.enabled() ? "not chosen" : "disabled";
   }
 
-  /** The first of a subscription's nodes also tries its rejected messages again. */
   private List<Job> jobs(LedgerState state) {
     List<Job> jobs = new ArrayList<>();
     for (Subscription subscription : Subscription.all(state.catalog())) {
-      int place = chosen(subscription, state).indexOf(ledger.self());
-      if (place >= 0 && subscription.enabled()) {
-        jobs.add(Job.of(subscription, state.catalog(), false));
-      }
-      if (place == 0 && RejectedRetry.isDue(state.catalog(), subscription)) {
-        jobs.add(Job.of(subscription, state.catalog(), true));
+      for (Duty duty : Duty.values()) {
+        if (duty.isDue(subscription, state.catalog())
+            && duty.nodes(subscription, state).contains(ledger.self())) {
+          jobs.add(Job.of(subscription, state.catalog(), duty));
+        }
       }
     }
     return jobs;
@@ -141,12 +141,38 @@ public final class Subscribers {
           _ -> {
             Subscriber made =
                 new Subscriber(host, sessions, job.subscription, keys, new KafkaBudget(pool));
-            return job.retry ? made.startRetrying() : made.startConsuming();
+            return job.duty == Duty.RETRY ? made.startRetrying() : made.startConsuming();
           });
     }
     if (ledger.leads()) {
       forgetDropped(TopicStart.PREFIX, state.catalog());
       forgetDropped(RejectedRetry.PREFIX, state.catalog());
+      for (Duty duty : Duty.values()) {
+        forgetDropped(duty.prefix, state.catalog());
+      }
+    }
+  }
+
+  /** Keeps the ledger told of what is stalled here, and frees partitions that another can take. */
+  private void watch() {
+    LedgerState state = ledger.state();
+    Catalog catalog = state.catalog();
+    int self = ledger.self();
+    boolean mayReport = reports.isDone();
+    for (Subscription subscription : Subscription.all(catalog)) {
+      for (Duty duty : Duty.values()) {
+        Subscriber own = running.get(Job.of(subscription, catalog, duty));
+        Set<Integer> listed = duty.stalled(subscription, catalog);
+        boolean stalled = own != null && own.needsStandIn(listed.contains(self));
+        if (stalled) {
+          own.attend(
+              duty.nodes(subscription, state).stream()
+                  .anyMatch(node -> node != self && !listed.contains(node)));
+        }
+        if (mayReport && stalled != listed.contains(self)) {
+          reports = ledger.propose(duty.report(subscription, catalog, self, stalled));
+        }
+      }
     }
   }
 
@@ -157,17 +183,5 @@ public final class Subscribers {
         .filter(start -> !living.contains(start))
         .findFirst()
         .ifPresent(start -> ledger.propose(new CatalogCommand.SetProperty(start, null)));
-  }
-
-  /** By rendezvous hashing, so that a node's coming or going moves only its own place. */
-  private static List<Integer> chosen(Subscription subscription, LedgerState state) {
-    return state.cluster().active().stream()
-        .filter(member -> member.up() && !member.restarting())
-        .map(Member::id)
-        .sorted(
-            Comparator.comparingLong(
-                id -> Hashing.murmur3_128(id).hashUnencodedChars(subscription.group()).asLong()))
-        .limit(subscription.consumers())
-        .toList();
   }
 }
