@@ -8,6 +8,7 @@
 
 **Fix.** A winner from before the subscription's first number counts as another's, so the new row moves to the next microsecond. A retry reads just the winners from that number on.
 
-**Cost.** A message has a row for each subscription that rejected it. A subscription from before the upgrade was finalized [has no first number](kafka-retry-mixes-subscriptions.md), and still shares its predecessor's row.
+**Cost.** A message has a row for each subscription that rejected it. A subscription from before the upgrade was finalized [has no first number](kafka-retry-mixes-subscriptions.md), and goes by its last revision instead. If that was an ALTER, a message that it reads again can get a second row.
+What 0.6.0 itself rejected twice still has one row.
 
-**Tests.** `OffsetAccountingTest.aRejectedMessageKeepsItsRowWhenThoseOfAnEarlierSubscriptionExpire`. `OldSubscriptionsTest.aRejectedMessageKeepsItsRow…` shows what is still open.
+**Tests.** `OffsetAccountingTest.aRejectedMessageKeepsItsRowWhenThoseOfAnEarlierSubscriptionExpire`. `OldSubscriptionsTest.aRejectedMessageKeepsItsRow…` shows it for an older one.

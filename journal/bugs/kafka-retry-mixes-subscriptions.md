@@ -10,7 +10,10 @@
 
 **Test.** `OffsetAccountingTest.aRetryTakesAllOfItsOwnMessagesAndNoneOfAnEarlierSubscription`.
 
-**Still open.** A subscription from before the upgrade was finalized has no such number, and `sys.changes` has only a node's time of day for it.
-It goes by all rows of both tables, and so can store a message from before its start. `OldSubscriptionsTest.aRetryTakesNoMessage…` shows it.
+**Older subscriptions.** One from before the upgrade was finalized has no such number, but the ledger tells two things. If its rejected table has a later id than itself, it had no predecessor.
+Otherwise, rows from its last revision on are its own, and the next ALTER keeps that number. An earlier row below its start is not stored: it gets an error in `NAME_retried` that names the remedy.
+If it has never retried, all earlier outcomes are another's. `OldSubscriptionsTest.aRetryTakesNoMessage…` and `aRetryTakesWhatAnEarlier…` show it.
+
+**What their rows cannot tell.** An earlier row at or past the start counts as its own, although it could be of a deleted topic of the same name. If both subscriptions retried under 0.6.0, what either took counts as taken.
 
 **Failed attempt.** Leaving out the offsets below its start [passed over its own messages](kafka-retry-skips-own-message-after-rewind.md).

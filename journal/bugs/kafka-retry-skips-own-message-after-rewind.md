@@ -8,6 +8,6 @@
 
 **Fix.** That rule is undone. The row does not say which subscription wrote it, and to pass over one's own message is worse than to store an earlier one.
 
-**Cost.** As in 0.6.0, a subscription from before the upgrade was finalized can retry its predecessor's messages.
+**Since then,** such a row is [refused with an error](kafka-retry-mixes-subscriptions.md), and only if the subscription had a predecessor.
 
 **Test.** `OldSubscriptionsTest.aRetryTakesItsOwnMessageFromBelowItsStart`.

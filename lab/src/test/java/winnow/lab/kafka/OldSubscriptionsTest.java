@@ -19,14 +19,19 @@ import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.KnownBug;
 import winnow.cluster.ledger.ClosingCommand;
+import winnow.door.session.definition.Subscription;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
 
 /** Subscriptions from before the upgrade from 0.6.0 was finalized. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OldSubscriptionsTest {
   private static final int OFFSET_COLUMN = 2;
   private static final int NODES = 3;
@@ -61,8 +66,41 @@ class OldSubscriptionsTest {
       send("cut", "{\"id\":10}", "{\"id\":11}");
       execute(db, "ALTER SUBSCRIPTION cut ENABLE");
 
-      List<String> ids = idsUpTo(db, "cut", 11);
-      KnownBug.shows("but was: [\"11\"]", () -> assertThat(ids).isEqualTo(List.of("10", "11")));
+      assertThat(idsUpTo(db, "cut", 11)).containsExactly("10", "11");
+    }
+  }
+
+  @Test
+  void aStartWithoutAnEpochIsDoubtedOnlyAfterAnElection(@TempDir Path dir) throws Exception {
+    try (EmbeddedNode node = EmbeddedNode.start(dir);
+        Connection db = node.connect(0)) {
+      broker.createTopic("torn", 1);
+      broker.createTopic("whole", 1);
+      send("torn", "{\"id\":0}");
+      byte[] shorter = broker.replica("torn");
+      for (String name : List.of("torn", "whole")) {
+        send(name, "{\"id\":1}");
+        subscribe(db, name, "start_offset latest, enabled false");
+      }
+      for (Subscription made : Subscription.all(node.ledger().state().catalog())) {
+        // As 0.6.0 stored it.
+        node.ledger().propose(made.with("start_epochs", null).storeOptions()).get();
+      }
+
+      broker.elect(Map.of("torn", shorter));
+      for (String name : List.of("torn", "whole")) {
+        send(name, "{\"id\":10}", "{\"id\":11}");
+        execute(db, "ALTER SUBSCRIPTION " + name + " ENABLE");
+        idsUpTo(db, name, 11);
+      }
+
+      assertThat(rows(db, "SELECT kafka_offset, error FROM torn_rejected"))
+          .singleElement()
+          .asString()
+          .startsWith("2|")
+          .contains("subscribe with an earlier start");
+      assertThat(rows(db, "SELECT error FROM whole_rejected")).isEmpty();
+      execute(db, "DROP SUBSCRIPTION torn; DROP SUBSCRIPTION whole");
     }
   }
 
@@ -71,8 +109,56 @@ class OldSubscriptionsTest {
     try (Connection db = unfinalized.connect(0)) {
       succeedOneThatRejected(db, "again");
       retry(db, "again");
-      List<String> ids = idsUpTo(db, "again", 2);
-      KnownBug.shows("but was: [\"1\", \"2\"]", () -> assertThat(ids).isEqualTo(List.of("2")));
+      assertThat(idsUpTo(db, "again", 2)).containsExactly("2");
+      assertThat(rows(db, "SELECT error FROM again_retried"))
+          .singleElement()
+          .asString()
+          .contains("start_offset that covers it");
+    }
+  }
+
+  @Test
+  void aRetryTakesWhatAnEarlierSubscriptionTookToo() throws Exception {
+    try (Connection db = unfinalized.connect(0)) {
+      broker.createTopic("twice", 1);
+      send("twice", "{\"id\":1,\"fee\":1}");
+      subscribe(db, "twice", "consumers 1");
+      await(() -> number(db, "SELECT count(*) FROM twice_rejected"), 1L);
+      retry(db, "twice");
+      execute(db, "DROP SUBSCRIPTION twice; DROP TABLE twice");
+      // Under 0.6.0, to read the message again would add no row either.
+      subscribe(db, "twice", "enabled false");
+
+      retry(db, "twice");
+
+      assertThat(rows(db, "SELECT id FROM twice")).containsExactly("1");
+    }
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aRunningSubscriptionGainsItsChecksWhenTheUpgradeIsFinalized() throws Exception {
+    try (Connection db = unfinalized.connect(0)) {
+      broker.createTopic("lax", 1);
+      execute(db, "CREATE TABLE lax (id int PRIMARY KEY, amount int)");
+      execute(
+          db,
+          "CREATE SUBSCRIPTION lax CONNECTION '%s' TOPIC 'lax' INTO lax WITH (map 'id = ref', consumers 1)"
+              .formatted(broker.plain));
+      send("lax", "{\"ref\":1,\"amt\":5}", "{\"ref\":\"002\",\"amount\":5}");
+      assertThat(idsUpTo(db, "lax", 2)).containsExactly("1", "2");
+
+      execute(db, "ALTER CLUSTER FINALIZE UPGRADE");
+      for (int node = 0; node < NODES; node++) {
+        try (Connection each = unfinalized.connect(node)) {
+          await(() -> number(each, "SELECT level FROM sys.coverage") > 1, true);
+        }
+      }
+      send("lax", "{\"ref\":3,\"amt\":5}", "{\"ref\":\"004\",\"amount\":5}", "{\"ref\":5}");
+
+      assertThat(idsUpTo(db, "lax", 5)).containsExactly("1", "2", "5");
+      assertThat(rows(db, "SELECT kafka_offset FROM lax_rejected ORDER BY 1"))
+          .containsExactly("2", "3");
     }
   }
 
@@ -144,8 +230,7 @@ class OldSubscriptionsTest {
 
       execute(db, "ALTER TABLE heir_rejected EXPIRE BEFORE " + between);
 
-      long named = number(db, "SELECT count(*) FROM heir_rejected");
-      KnownBug.shows("rejected rows", () -> assertThat(named).as("rejected rows").isOne());
+      assertThat(number(db, "SELECT count(*) FROM heir_rejected")).isOne();
     }
   }
 

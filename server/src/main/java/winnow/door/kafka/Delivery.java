@@ -8,6 +8,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.door.copy.Target;
 import winnow.door.message.FieldRows;
 import winnow.door.message.MessageFields;
@@ -50,9 +51,9 @@ final class Delivery {
   }
 
   /** Returns once everything is acknowledged. */
-  void store(List<KafkaMessage> messages) {
+  void store(List<KafkaMessage> messages, Catalog catalog) {
     load(messages);
-    new Rejections(subscription, session).commit(rejections);
+    new Rejections(subscription, session, catalog).commit(rejections);
   }
 
   /** Adds the good messages' rows to the session's transaction, and notes the others. */

@@ -41,12 +41,17 @@ final class RejectedRetry {
   /** Followed by a consumer group, it holds the last request that was carried out. */
   static final String PREFIX = "kafka-retried/";
 
+  private static final String DOUBTFUL =
+      "it lies before this subscription's start, and an earlier one of that name may have rejected"
+          + " it. To store it, send it again, or subscribe with a start_offset that covers it";
+
   private final Sessions sessions;
   private final Subscription subscription;
   private final Session writer;
   private final MessageRows rows;
   private final KafkaBudget budget;
   private final Progress progress;
+  private final long ownSeq;
 
   /** Each message in hand, with the key of its rejected row. */
   private final Map<KafkaMessage, Rejections.Key> inHand = new LinkedHashMap<>();
@@ -66,6 +71,7 @@ final class RejectedRetry {
     this.rows = rows;
     this.budget = budget;
     this.progress = progress;
+    ownSeq = RejectionTables.ownSeq(sessions.ledger().state().catalog(), subscription);
   }
 
   static boolean isDue(Catalog catalog, Subscription subscription) {
@@ -121,13 +127,13 @@ final class RejectedRetry {
     Table rejected = Objects.requireNonNull(catalog.tables().get(subscription.rejectedTable()));
     Table retried = Objects.requireNonNull(catalog.tables().get(subscription.retriedTable()));
     return """
-        SELECT kafka_partition, kafka_offset, kafka_time, kafka_key, raw, kafka_headers, error FROM public.%1$s r
+        SELECT kafka_partition, kafka_offset, kafka_time, kafka_key, raw, kafka_headers, error, _seq FROM public.%1$s r
         WHERE topic = $1 AND length(raw) < %2$s AND error NOT LIKE '%%%3$s%%'
           AND r._seq >= %4$s
           AND NOT EXISTS (
             SELECT 1 FROM public.%5$s t
             WHERE t.topic = r.topic AND t.kafka_partition = r.kafka_partition AND t.kafka_offset = r.kafka_offset
-              AND t.kafka_time = r.kafka_time AND t._seq >= %4$s AND (t.error IS NULL OR t.retried_at >= '%6$s'))
+              AND t.kafka_time = r.kafka_time AND t._seq >= %7$s AND (t.error IS NULL OR t.retried_at >= '%6$s'))
         ORDER BY r._seq
         """
         .formatted(
@@ -136,7 +142,8 @@ final class RejectedRetry {
             FetchedMessages.TOO_LARGE.replace("%s", "%"),
             RejectionTables.firstSeq(subscription),
             Identifiers.quote(retried.name()),
-            Instant.EPOCH.plus(subscription.retryMicros(), ChronoUnit.MICROS));
+            Instant.EPOCH.plus(subscription.retryMicros(), ChronoUnit.MICROS),
+            RejectionTables.firstRetriedSeq(subscription));
   }
 
   private void hold(Batch batch, int row) {
@@ -159,7 +166,11 @@ final class RejectedRetry {
             bytes(batch.column(5), row),
             "",
             "");
-    inHand.put(Rejections.original(message, error), key);
+    KafkaMessage original = Rejections.original(message, error);
+    boolean doubtful =
+        ValueWriter.longAt(batch.column(7), row) < ownSeq
+            && TopicStart.beganAfter(subscription, original.partition(), original.offset());
+    inHand.put(doubtful ? original.rejected(DOUBTFUL) : original, key);
     bytesInHand += message.sizeBytes();
   }
 
@@ -202,7 +213,7 @@ final class RejectedRetry {
         (message, key) -> {
           Rejections.addKey(subscription.topic(), key, outcomes.columns);
           outcomes.columns[4].addLong(retriedAt);
-          String error = errors.get(message);
+          String error = errors.get(message.rejected(""));
           if (error != null) {
             outcomes.columns[5].addString(Rejections.printable(error));
           }

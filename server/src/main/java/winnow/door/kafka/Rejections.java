@@ -28,6 +28,7 @@ import winnow.base.value.Identifiers;
 import winnow.base.value.Times;
 import winnow.base.value.ValueWriter;
 import winnow.base.wire.ClusterLevel;
+import winnow.cluster.ledger.Catalog;
 import winnow.door.copy.OpenRows;
 import winnow.door.copy.Target;
 import winnow.door.session.Argument;
@@ -90,10 +91,12 @@ final class Rejections {
 
   private final Subscription subscription;
   private final Session session;
+  private final long ownSeq;
 
-  Rejections(Subscription subscription, Session session) {
+  Rejections(Subscription subscription, Session session, Catalog catalog) {
     this.subscription = subscription;
     this.session = session;
+    ownSeq = RejectionTables.ownSeq(catalog, subscription);
   }
 
   /** Commits them with what the session has written, and returns once each can be read. */
@@ -221,7 +224,6 @@ final class Rejections {
                 partition,
                 range.getMin(),
                 range.getMax());
-    long firstSeq = RejectionTables.firstSeq(subscription);
     ValueWriter text = ValueWriter.text(Type.TEXT, ZoneOffset.UTC);
     Map<Key, Winner> winners = new HashMap<>();
     try (Portal portal =
@@ -232,7 +234,7 @@ final class Rejections {
           if (offsets.contains(offset)) {
             winners.put(
                 new Key(partition, offset, ValueWriter.longAt(batch.column(1), row)),
-                ValueWriter.longAt(batch.column(4), row) < firstSeq
+                ValueWriter.longAt(batch.column(4), row) < ownSeq
                     ? Winner.OF_ANOTHER
                     : new Winner(
                         text.string(batch.column(2), row), text.string(batch.column(3), row)));

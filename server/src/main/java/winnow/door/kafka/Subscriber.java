@@ -258,7 +258,7 @@ final class Subscriber {
       throw new IllegalStateException("the consumer has been stopped");
     }
     Delivery delivery = new Delivery(subscription, session, rows, budget.deliveryBytes());
-    session.run(() -> delivery.store(messages));
+    session.run(() -> delivery.store(messages, sessions.ledger().state().catalog()));
     for (KafkaMessage message : messages) {
       if (message.value() == null && !message.problem().isEmpty()) {
         LOG.error(

@@ -184,6 +184,9 @@ final class TopicReader {
       return;
     }
     error.maybeThrow();
+    if (!from.known() && from.epoch().isEmpty() && from.offset() > 0) {
+      doubtStart(topic, partition, from.offset());
+    }
     if (FetchResponse.isDivergingEpoch(answer)) {
       goBack(topic, partition, from, answer.divergingEpoch());
     } else if (FetchResponse.recordsSize(answer) > 0) {
@@ -192,6 +195,22 @@ final class TopicReader {
       FetchedMessages.read(answer, from.offset(), budget.maxMessageBytes(), sink(topic, partition));
     } else if (!from.known() || (from.epoch().isEmpty() && epochSought.add(partition))) {
       reached.put(partition, topic.at(link, partition, from.offset()).reached(from.early()));
+    }
+  }
+
+  /**
+   * 0.6.0 kept no epoch with a start. If a later leader than the first wrote the message before it,
+   * nothing tells whether that message is older than the subscription.
+   */
+  private void doubtStart(KafkaTopic topic, int partition, long start) throws IOException {
+    if (start > topic.first(link, partition).offset()
+        && topic.at(link, partition, start).epoch().orElse(0) > 0) {
+      note(
+          partition,
+          start,
+          "if the partition lost its tail before this subscription first read it, messages that came"
+              + " later may lie unread before this offset. To read them, subscribe with an earlier start",
+          "start without an epoch");
     }
   }
 

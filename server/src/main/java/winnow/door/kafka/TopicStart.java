@@ -11,7 +11,6 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.wire.ClusterLevel;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
@@ -49,12 +48,11 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
   static Subscription addTo(Subscription subscription, BrokerLink link, KafkaTopic topic)
       throws IOException {
     List<Position> positions = positions(link, topic, subscription.startPoint());
-    Subscription started = subscription.with(OPTION, at(topic, positions).text());
-    return ClusterLevel.current() > ClusterLevel.FIRST
-        ? started.with(
+    return subscription
+        .with(OPTION, at(topic, positions).text())
+        .with(
             EPOCHS_OPTION,
-            positions.stream().map(at -> at.epoch().orElse(-1).toString()).collect(joining(",")))
-        : started;
+            positions.stream().map(at -> at.epoch().orElse(-1).toString()).collect(joining(",")));
   }
 
   private static TopicStart at(KafkaTopic topic, List<Position> positions) {
@@ -87,6 +85,18 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
         catalog
             .properties()
             .getOrDefault(PREFIX + subscription.group(), subscription.option(OPTION, ""));
+    return parse(text);
+  }
+
+  /** Whether an offset lies below the start that CREATE SUBSCRIPTION found, if it found one. */
+  static boolean beganAfter(Subscription subscription, int partition, long offset) {
+    TopicStart first = parse(subscription.option(OPTION, ""));
+    return first != null
+        && partition >= 0
+        && offset < first.position(subscription, partition).offset();
+  }
+
+  private static @Nullable TopicStart parse(String text) {
     return text.isEmpty() ? null : FORMAT.open(Base64.getDecoder().decode(text));
   }
 

@@ -56,9 +56,6 @@ public record Subscription(
   private static final String RETRY = "retry";
   private static final String ROUND = "round";
 
-  /** Marks one that doubts unfed columns and padded keys by default. No statement can set it. */
-  private static final String STRICT = "strict";
-
   /** No setting of Kafka's client is passed through, because some of those load code. */
   private static final Map<String, String> OTHER_OPTIONS =
       Map.of(
@@ -90,9 +87,6 @@ public record Subscription(
     create.options().forEach(Subscription::requireValid);
     Map<String, String> options = new HashMap<>(create.options());
     options.putIfAbsent(ROUND, "false");
-    if (ClusterLevel.current() > ClusterLevel.FIRST) {
-      options.put(STRICT, "true");
-    }
     require(
         !(options.containsKey("start_offset") && options.containsKey("start_time")),
         "give either start_offset or start_time");
@@ -287,8 +281,8 @@ public record Subscription(
       given.putIfAbsent("unknown_fields", "reject");
       given.putIfAbsent("decimal_strings", "true");
     }
-    // One that 0.6.0 may have run could otherwise begin to reject every message.
-    if (!given.containsKey(STRICT)) {
+    // While 0.6.0 may run, a message must not fare differently from node to node.
+    if (ClusterLevel.current() <= ClusterLevel.FIRST) {
       given.putIfAbsent("keys_are_numbers", "true");
       if (!option("map", "").isBlank()) {
         given.putIfAbsent("unknown_fields", "skip");

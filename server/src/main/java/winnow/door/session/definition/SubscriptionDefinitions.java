@@ -110,7 +110,7 @@ record SubscriptionDefinitions(
           "its password from an old release is being encrypted",
           "Try again.");
     }
-    return Subscription.from(stored);
+    return RejectionTables.keepingBounds(edit, Subscription.from(stored));
   }
 
   private static String missing(String name) {
