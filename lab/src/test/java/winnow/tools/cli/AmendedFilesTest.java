@@ -64,15 +64,16 @@ class AmendedFilesTest {
         Statement statement = db.createStatement()) {
       fill(db);
       long floor = number(db, "SELECT floor FROM sys.tables");
+      ListedTable listed = ListedTable.all(db).get("t");
       VerifySlice half = new VerifySlice("t", List.of("id", "V"), 0, 500);
       String ignoringExpired =
           "(SELECT * FROM (SELECT DISTINCT ON (id) *, _seq FROM t ORDER BY id, \"V\" DESC) h WHERE NOT gone) l";
       String withCancels =
           "(SELECT id, _seq FROM latest.t UNION SELECT id, _seq FROM t WHERE gone) l";
 
-      assertThat(LatestAudit.faults(statement, half, floor)).isEmpty();
-      assertThat(LatestAudit.faults(statement, half, floor, ignoringExpired)).hasSize(1);
-      assertThat(LatestAudit.faults(statement, half, floor, withCancels)).hasSize(1);
+      assertThat(LatestAudit.faults(statement, half, listed, floor)).isEmpty();
+      assertThat(LatestAudit.faults(statement, half, listed, floor, ignoringExpired)).hasSize(1);
+      assertThat(LatestAudit.faults(statement, half, listed, floor, withCancels)).hasSize(1);
     }
   }
 

@@ -61,10 +61,27 @@ class CommandsDuringExpiryTest {
     fill(Duration.ofDays(1));
     Meddling expiry = expiryAfter("per_key");
     try (Connection auditor = expiry.with(node.connect(0))) {
-      assertThat(new VerifySlice("t", List.of("id", "v"), 0, 1000).audit(auditor, watermark))
-          .isEqualTo(new VerifySlice.Finding(200, 150, 0, 150, List.of()));
+      assertAuditAgrees(auditor, ListedTable.all(db).get("t"));
     }
     assertThat(expiry.hasActed()).isTrue();
+  }
+
+  @Test
+  void anAuditKnowsTheFloorAndVersionsOfATableThatWasRenamedSinceItsPlan() throws Exception {
+    fill(Duration.ofDays(1));
+    ListedTable planned = ListedTable.all(db).get("t");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + floor);
+    execute(db, "ALTER TABLE t RENAME TO earlier; CREATE TABLE t (id int PRIMARY KEY)");
+    Meddling readsLatest = new Meddling("FROM latest", () -> {});
+    try (Connection auditor = readsLatest.with(node.connect(0))) {
+      assertAuditAgrees(auditor, planned);
+    }
+    assertThat(readsLatest.hasActed()).isTrue();
+  }
+
+  private void assertAuditAgrees(Connection auditor, ListedTable listed) throws SQLException {
+    assertThat(new VerifySlice("t", List.of("id", "v"), 0, 1000).audit(auditor, listed, watermark))
+        .isEqualTo(new VerifySlice.Finding(200, 150, 0, 150, List.of()));
   }
 
   @Test

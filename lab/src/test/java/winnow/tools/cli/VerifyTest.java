@@ -59,7 +59,11 @@ class VerifyTest {
     for (String share : List.of("1/3", "2/3", "3/3")) {
       VerifyPlan.Subject table = plan(share).tables().getFirst();
       try (Connection own = cluster.connect(0)) {
-        Finding third = table.slices().getFirst().audit(own, table.watermark());
+        Finding third =
+            table
+                .slices()
+                .getFirst()
+                .audit(own, ListedTable.all(own).get(table.name()), table.watermark());
         assertThat(third.keys()).isBetween(550L, 800L);
         all = all.plus(third);
       }

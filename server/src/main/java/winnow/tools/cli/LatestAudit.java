@@ -2,12 +2,9 @@ package winnow.tools.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import winnow.base.row.TableOption;
@@ -28,10 +25,10 @@ final class LatestAudit {
   private LatestAudit() {}
 
   /** What is wrong, if the table has versions. The connection is at the audit's watermark. */
-  static List<String> faults(Statement statement, VerifySlice slice, long floor)
+  static List<String> faults(Statement statement, VerifySlice slice, ListedTable listed, long floor)
       throws SQLException {
     try {
-      return faults(statement, slice, floor, "latest." + Identifiers.quote(slice.table()));
+      return faults(statement, slice, listed, floor, "latest." + Identifiers.quote(slice.table()));
     } catch (SQLException failure) {
       // No reader gets those rows either, so there is nothing to compare.
       if (String.valueOf(failure.getMessage()).contains(UnsavedKeys.MAY_HAVE_AMENDED)) {
@@ -42,9 +39,10 @@ final class LatestAudit {
   }
 
   /** The same, for a relation that claims to have the latest rows. */
-  static List<String> faults(Statement statement, VerifySlice slice, long floor, String latest)
+  static List<String> faults(
+      Statement statement, VerifySlice slice, ListedTable listed, long floor, String latest)
       throws SQLException {
-    Map<String, String> options = optionsOf(statement.getConnection(), slice.table());
+    Map<String, String> options = listed.options(statement.getConnection());
     if (!options.containsKey(TableOption.VERSION_COLUMN.sqlName())) {
       return List.of();
     }
@@ -75,18 +73,6 @@ final class LatestAudit {
         : List.of(
             "%s shows %,d rows, which are not the %,d that the versions give"
                 .formatted(latest, shown.rows, expected.rows));
-  }
-
-  private static Map<String, String> optionsOf(Connection open, String table) throws SQLException {
-    try (PreparedStatement ask =
-        open.prepareStatement("SELECT name, value FROM sys.table_options WHERE table_name = ?")) {
-      ask.setString(1, table);
-      Map<String, String> options = new HashMap<>();
-      for (ResultSet row = ask.executeQuery(); row.next(); ) {
-        options.put(row.getString(1), row.getString(2));
-      }
-      return options;
-    }
   }
 
   private static Digest digest(Statement statement, String rows) throws SQLException {

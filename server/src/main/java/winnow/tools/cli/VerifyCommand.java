@@ -1,5 +1,6 @@
 package winnow.tools.cli;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -73,13 +74,14 @@ final class VerifyCommand implements Callable<Integer> {
   List<String> tables = new ArrayList<>();
 
   private final Map<VerifySlice, Finding> found = new ConcurrentHashMap<>();
+  private Map<String, ListedTable> listed = Map.of();
 
   @Override
   public Integer call() throws SQLException, IOException {
     VerifyPlan.Share shares = VerifyPlan.Share.parse(share);
     boolean agree = true;
     try (BackupCrew crew = new BackupCrew(endpoint::connect, endpoint::connect, SLICES_AT_ONCE)) {
-      VerifyPlan plan = resumed(crew, crew.ask(open -> VerifyPlan.of(open, tables, shares)));
+      VerifyPlan plan = plan(crew, shares);
       List<Task> all =
           plan.tables().stream()
               .flatMap(table -> table.slices().stream().map(s -> new Task(s, table.watermark())))
@@ -97,6 +99,23 @@ final class VerifyCommand implements Callable<Integer> {
       Files.deleteIfExists(resume);
     }
     return agree ? 0 : 1;
+  }
+
+  /** Plans again if a table was renamed meanwhile, so that each name stands for a known one. */
+  private VerifyPlan plan(BackupCrew crew, VerifyPlan.Share shares)
+      throws IOException, SQLException {
+    while (true) {
+      Map<String, ListedTable> before = crew.ask(ListedTable::all);
+      VerifyPlan plan = resumed(crew, crew.ask(open -> VerifyPlan.of(open, tables, shares)));
+      listed = Maps.difference(before, crew.ask(ListedTable::all)).entriesInCommon();
+      if (plan.tables().stream().map(Subject::name).allMatch(listed::containsKey)) {
+        return plan;
+      }
+    }
+  }
+
+  private ListedTable listed(String plannedName) {
+    return Objects.requireNonNull(listed.get(plannedName));
   }
 
   private VerifyPlan resumed(BackupCrew crew, VerifyPlan fresh) throws IOException, SQLException {
@@ -124,7 +143,7 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private void audit(VerifyPlan plan, Connection open, Task task) throws SQLException {
-    found.put(task.slice, task.slice.audit(open, task.watermark));
+    found.put(task.slice, task.slice.audit(open, listed(task.slice.table()), task.watermark));
     save(plan);
   }
 
@@ -144,7 +163,7 @@ final class VerifyCommand implements Callable<Integer> {
     List<String> faults = new ArrayList<>(all.examples());
     if (plan.isWhole()
         && all.rows() != table.rawRows()
-        && !crew.ask(open -> table.addsUp(open, all.rows()))) {
+        && !crew.ask(open -> table.addsUp(open, listed(table.name()), all.rows()))) {
       faults.add("the ledger numbered %,d rows".formatted(table.rawRows()));
     }
     if (all.served() != all.keys()) {

@@ -1,15 +1,16 @@
 package winnow.tools.cli;
 
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
@@ -41,35 +42,24 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
   /** A table, with the rows that the ledger has numbered below the watermark. */
   record Subject(String name, long watermark, long rawRows, List<VerifySlice> slices) {
     /** Whether a table that now has this name still has the key and the rows that were planned. */
-    private boolean isStill(Subject now, Statement statement) throws SQLException {
+    private boolean isStill(Subject now, @Nullable ListedTable listed, Statement statement)
+        throws SQLException {
       if (!now.slices.getFirst().key().equals(slices.getFirst().key())
-          || listed(statement.getConnection(), name, "named_since", Long.MAX_VALUE) > watermark) {
+          || listed == null
+          || listed.number(statement.getConnection(), "named_since") > watermark) {
         return false;
       }
       readAt(statement, watermark);
       try (ResultSet count =
           statement.executeQuery("SELECT count(*) FROM keys." + Identifiers.quote(name))) {
-        return count.next() && addsUp(statement.getConnection(), count.getLong(1));
+        return count.next() && addsUp(statement.getConnection(), listed, count.getLong(1));
       }
     }
 
     /** Whether these are all its rows, but for any whose stubs have been removed by now. */
-    boolean addsUp(Connection open, long rows) throws SQLException {
+    boolean addsUp(Connection open, ListedTable listed, long rows) throws SQLException {
       return rows == rawRows
-          || (rows < rawRows && rows >= rawRows - listed(open, name, "forgotten_rows", 0));
-    }
-
-    /** A column of sys.tables, as it is today. */
-    static long listed(Connection open, String name, String column, long ifDropped)
-        throws SQLException {
-      try (Statement catchUp = open.createStatement();
-          PreparedStatement ask =
-              open.prepareStatement("SELECT " + column + " FROM sys.tables WHERE name = ?")) {
-        catchUp.execute("SELECT watermark()");
-        ask.setString(1, name);
-        ResultSet row = ask.executeQuery();
-        return row.next() ? row.getLong(1) : ifDropped;
-      }
+          || (rows < rawRows && rows >= rawRows - listed.number(open, "forgotten_rows"));
     }
   }
 
@@ -139,11 +129,15 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
   VerifyPlan updated(Connection open, List<String> names) throws SQLException {
     List<Subject> current = new ArrayList<>();
     List<Subject> now = of(open, names, new Share(from, to)).tables;
+    Map<String, ListedTable> listed = ListedTable.all(open);
     try (Statement statement = open.createStatement()) {
       for (Subject table : now) {
         Subject planned =
             tables.stream().filter(old -> old.name.equals(table.name)).findAny().orElse(null);
-        current.add(planned != null && planned.isStill(table, statement) ? planned : table);
+        current.add(
+            planned != null && planned.isStill(table, listed.get(table.name), statement)
+                ? planned
+                : table);
       }
     }
     return current.containsAll(tables) ? this : new VerifyPlan(cluster, from, to, current);

@@ -47,20 +47,20 @@ record VerifySlice(String table, List<String> key, int from, int to) {
     }
   }
 
-  Finding audit(Connection open, long watermark) throws SQLException {
+  Finding audit(Connection open, ListedTable listed, long watermark) throws SQLException {
     try (Statement statement = open.createStatement()) {
       VerifyPlan.readAt(statement, watermark);
       statement.execute("SET winnow.cache = off");
       String name = Identifiers.quote(table);
       while (true) {
         // Rows may have expired since the audit's watermark, and more may while it reads.
-        long floor = VerifyPlan.Subject.listed(open, table, "floor", 0);
+        long floor = listed.number(open, "floor");
         try {
           return audit(statement, "keys." + name, "public." + name, floor)
-              .plus(new Finding(0, 0, 0, 0, LatestAudit.faults(statement, this, floor)));
+              .plus(new Finding(0, 0, 0, 0, LatestAudit.faults(statement, this, listed, floor)));
         } catch (SQLException failure) {
           if (!RowFloor.EXPIRED.code().equals(failure.getSQLState())
-              || VerifyPlan.Subject.listed(open, table, "floor", 0) <= floor) {
+              || listed.number(open, "floor") <= floor) {
             throw failure;
           }
         }

@@ -42,7 +42,7 @@ public final class Client implements AutoCloseable {
     T on(Connection connection) throws SQLException, IOException;
   }
 
-  interface RowReader<T> {
+  public interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
   }
 
@@ -160,7 +160,8 @@ public final class Client implements AutoCloseable {
     return query(sql, row -> row.getBytes(1)).getFirst();
   }
 
-  static <T> List<T> query(Connection open, String sql, RowReader<T> reader) throws SQLException {
+  public static <T> List<T> query(Connection open, String sql, RowReader<T> reader)
+      throws SQLException {
     try (Statement statement = open.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       List<T> read = new ArrayList<>();
@@ -171,7 +172,7 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  static void execute(Connection open, String sql) throws SQLException {
+  public static void execute(Connection open, String sql) throws SQLException {
     try (Statement statement = open.createStatement()) {
       statement.execute(sql);
     }
