@@ -30,7 +30,7 @@ final class Survey {
   private final Set<Integer> emptied = new HashSet<>();
   private final Set<Integer> lost = new HashSet<>();
   private final Set<Integer> outdated = new HashSet<>();
-  private long ledTerm = -1;
+  private final Set<Integer> leading = new HashSet<>();
 
   Survey(int self, LogStatus own) {
     this.self = self;
@@ -65,6 +65,7 @@ final class Survey {
 
   void add(int member, LogStatus status) {
     answers.put(member, status);
+    leading.remove(member);
     outdated.remove(member);
     emptied.remove(member);
     lost.remove(member);
@@ -74,6 +75,7 @@ final class Survey {
   /** The answer may have been that of a process which has since lost the member's vote. */
   void forget(int member) {
     answers.remove(member);
+    leading.remove(member);
   }
 
   /** The member must answer again before all voters count as having answered. */
@@ -83,7 +85,7 @@ final class Survey {
 
   void addLeader(int member, LogStatus status) {
     add(member, status);
-    ledTerm = Math.max(ledTerm, status.term());
+    leading.add(member);
   }
 
   /** Whom to ask. Answers go stale, so that includes those who have answered. */
@@ -105,6 +107,16 @@ final class Survey {
     voters().all().stream().filter(outdated::contains).forEach(absent::add);
     emptied.stream().filter(this::isPartner).forEach(absent::add);
     return absent;
+  }
+
+  /**
+   * The absent, and those of the recorded voters that have not answered. Logs that are too old may
+   * not know the voters that have the newer ones.
+   */
+  NavigableSet<Integer> silent(List<Integer> recorded) {
+    NavigableSet<Integer> silent = absent();
+    recorded.stream().filter(id -> !hasAnswered(id)).forEach(silent::add);
+    return silent;
   }
 
   /**
@@ -229,9 +241,11 @@ final class Survey {
 
   /**
    * The current majority's leader must answer too. It may be counting on an entry that so far only
-   * it and this voter's forgotten self have had.
+   * it and this voter's forgotten self have had. Only the answer in which it led shows that entry,
+   * so once that is replaced or forgotten, it vouches no more.
    */
   private boolean isVouchedFor() {
+    long ledTerm = leading.stream().mapToLong(id -> answerOf(id).term()).max().orElse(-1);
     return voters().meetsEveryMajority(atLeast(Trust.CURRENT))
         && answers.values().stream()
             .allMatch(answer -> answer.trust() != Trust.CURRENT || answer.term() <= ledTerm);

@@ -56,13 +56,6 @@ final class Surveyor {
       Map<Integer, Incarnation> incarnations,
       boolean stored) {}
 
-  /**
-   * A voter that may have forgotten what it did as the leader.
-   *
-   * @param incarnation null if it is gone
-   */
-  private record Lapse(int member, @Nullable Incarnation incarnation) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
   private static final long ASK_MILLIS = 1000;
@@ -75,17 +68,12 @@ final class Surveyor {
   private final boolean acceptsDamage;
   private final BiConsumer<Floor, Survey> onFloor;
   private final Runnable onOutranked;
-  private final Map<Integer, Incarnation> answeredUnder = new HashMap<>();
   private final Map<Integer, Boolean> stored = new HashMap<>();
   private final Set<String> unheardSeeds = new TreeSet<>();
   private final Set<String> givenUp = new HashSet<>();
   private final Set<Integer> asking = new HashSet<>();
-  private final Set<Integer> fenced = new HashSet<>();
-  private final Set<Lapse> lapses = new HashSet<>();
-  private final Set<Integer> answering = new HashSet<>();
-
   private final Set<String> probing = new HashSet<>();
-  private @Nullable Survey survey;
+  private @Nullable SurveyRounds rounds;
   private boolean closed;
   private boolean alone;
 
@@ -167,7 +155,7 @@ final class Surveyor {
   }
 
   boolean isBusy() {
-    return survey != null;
+    return rounds != null;
   }
 
   /**
@@ -176,13 +164,9 @@ final class Surveyor {
   void begin(LogStatus own, Witnesses ofNote) {
     noted = new Floor(own.term(), own.end());
     witnesses = ofNote;
-    Survey begun = new Survey(roster.self(), own);
-    survey = begun;
-    answeredUnder.clear();
+    SurveyRounds begun = new SurveyRounds(new Survey(roster.self(), own), incarnations);
+    rounds = begun;
     stored.clear();
-    lapses.clear();
-    fenced.clear();
-    answering.clear();
     alone = own.voters().isOnly(roster.self());
     begunAtMillis = host.nowMillis();
     complainAtMillis = begunAtMillis + Absentees.NOTABLE_MILLIS;
@@ -190,13 +174,13 @@ final class Surveyor {
   }
 
   void await(int member) {
-    if (survey != null) {
-      survey.await(List.of(member));
+    if (rounds != null) {
+      rounds.survey().await(List.of(member));
     }
   }
 
   void cancel() {
-    survey = null;
+    rounds = null;
   }
 
   /** It hears of no more incarnations, since its {@link RestartNote} would lack them. */
@@ -211,22 +195,22 @@ final class Surveyor {
     unheardSeeds.clear();
   }
 
-  private void poll(Survey polled) {
-    if (survey != polled) {
+  private void poll(SurveyRounds polled) {
+    if (rounds != polled) {
       return;
     }
     conclude(polled);
-    if (survey == polled) {
-      polled.others().forEach(member -> ask(polled, member));
-      silent(polled).forEach(member -> roster.addressOf(member).ifPresent(this::probe));
+    if (rounds == polled) {
+      polled.survey().others().forEach(member -> ask(polled, member));
+      silent(polled.survey()).forEach(member -> roster.addressOf(member).ifPresent(this::probe));
       strangers().forEach(this::probe);
       loop.after(POLL_MILLIS, () -> poll(polled));
     }
   }
 
-  private void ask(Survey polled, int member) {
+  private void ask(SurveyRounds polled, int member) {
     if (asking.add(member)) {
-      int lapsesBefore = lapses.size();
+      int round = polled.round();
       long timeoutMillis = host.patience().millis(ASK_MILLIS);
       // One voter's evidence of newer nodes holds for all, or the rest would go on without it.
       host.network()
@@ -235,7 +219,7 @@ final class Surveyor {
               known -> {
                 roster.learn(known.roster());
                 incarnations.learn(known.incarnations());
-                if (survey == polled) {
+                if (rounds == polled) {
                   unheardSeeds.addAll(known.strangers());
                   stored.put(member, known.stored());
                 }
@@ -243,52 +227,19 @@ final class Surveyor {
               },
               loop)
           .whenComplete((_, failure) -> roster.evictIfTaken(failure))
-          .whenComplete(
-              (claim, _) -> loop.execute(() -> answered(polled, member, claim, lapsesBefore)));
+          .whenComplete((claim, _) -> loop.execute(() -> answered(polled, member, claim, round)));
     }
   }
 
-  private void answered(Survey polled, int member, @Nullable LogClaim claim, int lapsesBefore) {
+  private void answered(SurveyRounds polled, int member, @Nullable LogClaim claim, int round) {
     asking.remove(member);
     if (claim == null) {
-      answering.remove(member);
+      polled.unanswered(member);
       return;
     }
-
-    incarnations.learn(claim.known());
     committed = Math.max(committed, claim.committed());
-    if (!incarnations.isKnownIn(claim.known())) {
-      // It was restored after the introduction, and would not give an earlier process away.
-      return;
-    }
-    if (survey == polled) {
-      answeredUnder.put(member, claim.incarnation());
-      fenced.remove(member);
-      answering.add(member);
-    }
-    if (claim.leads()) {
-      polled.addLeader(member, claim.status());
-    } else {
-      polled.add(member, claim.status());
-    }
-    if (lapses.size() > lapsesBefore) {
-      polled.outdate(member);
-    }
-    if (survey == polled && claim.status().trust() != LogStatus.Trust.CURRENT) {
-      note(polled, new Lapse(member, claim.incarnation()));
-    }
+    polled.answered(member, claim, round);
     conclude(polled);
-  }
-
-  /**
-   * Until it ended, that leader could still count an acknowledgement of this voter's forgotten
-   * self, and commit the entry with a voter that had already answered. Only later questions would
-   * show it.
-   */
-  private void note(Survey polled, Lapse lapse) {
-    if (lapses.add(lapse)) {
-      answeredUnder.keySet().stream().filter(id -> id != lapse.member).forEach(polled::outdate);
-    }
   }
 
   /** Whoever is there may know newer members, or have the empty disk that ends a wait. */
@@ -311,8 +262,8 @@ final class Surveyor {
     }
   }
 
-  private void conclude(Survey polled) {
-    if (survey != polled) {
+  private void conclude(SurveyRounds reviewed) {
+    if (rounds != reviewed) {
       return;
     }
     if (incarnations.isOutranked() || incarnations.hasRival()) {
@@ -320,29 +271,9 @@ final class Surveyor {
       onOutranked.run();
       return;
     }
-    Map.copyOf(answeredUnder)
-        .forEach(
-            (member, incarnation) -> {
-              if (incarnations.of(member).outranks(incarnation)) {
-                answeredUnder.remove(member);
-                polled.forget(member);
-              }
-            });
-    polled.ask(roster.cluster().voters());
-    for (int member : roster.replaced()) {
-      note(polled, new Lapse(member, null));
-      polled.noteEmptied(member);
-      if (!answeredUnder.containsKey(member)) {
-        fenced.add(member);
-      }
-    }
-    for (int member : silent(polled)) {
-      if (givenUp.contains(Integer.toString(member))) {
-        fenced.add(member);
-        polled.giveUpOn(member);
-      }
-    }
-    fenced.forEach(member -> note(polled, new Lapse(member, incarnations.fence(member))));
+    reviewed.review(
+        roster.cluster().voters(), roster.replaced(), id -> givenUp.contains(Integer.toString(id)));
+    Survey polled = reviewed.survey();
     if (alone || polled.lostOfPair().isPresent()) {
       polled.await(roster.others());
     } else if (!polled.voters().pair().isEmpty()) {
@@ -356,7 +287,7 @@ final class Surveyor {
       floor = polled.floorOfSurvivor();
     }
     if (floor.isPresent() && !fearsLoss(polled) && forgetful(polled).isEmpty()) {
-      survey = null;
+      rounds = null;
       var _ = incarnationFile.keep();
       onFloor.accept(floor.get(), polled);
     } else if (host.nowMillis() >= complainAtMillis) {
@@ -397,13 +328,14 @@ final class Surveyor {
   }
 
   private Absentees absentees() {
-    if (survey == null) {
+    if (rounds == null) {
       return Absentees.NONE;
     }
+    Survey survey = rounds.survey();
     List<Absentee> absent = new ArrayList<>();
     boolean asksAgain = false;
     for (int id : hasEnoughLogs(survey) ? survey.absent() : silent(survey)) {
-      if (answering.contains(id)) {
+      if (rounds.isAnswering(id)) {
         // It is only being asked again, so no operator should give it up.
         asksAgain = true;
         continue;
@@ -428,11 +360,8 @@ final class Surveyor {
         hasEnoughLogs(survey));
   }
 
-  /** Logs that are too old may not know the voters that have the newer ones. */
   private Set<Integer> silent(Survey polled) {
-    Set<Integer> silent = polled.absent();
-    roster.cluster().voters().stream().filter(id -> !polled.hasAnswered(id)).forEach(silent::add);
-    return silent;
+    return polled.silent(roster.cluster().voters());
   }
 
   /** Takes an operator's {@link Absentees.GiveUp}. */
@@ -442,7 +371,8 @@ final class Surveyor {
       return before;
     }
     before.requireAwaited(names);
-    Stream.concat(Objects.requireNonNull(survey).others().stream(), roster.others().stream())
+    Stream.concat(
+            Objects.requireNonNull(rounds).survey().others().stream(), roster.others().stream())
         .distinct()
         .forEach(member -> host.network().send(member, new GivenUp(names)));
     giveUp(names);
@@ -450,10 +380,10 @@ final class Surveyor {
   }
 
   void giveUp(List<String> names) {
-    if (survey != null) {
+    if (rounds != null) {
       LOG.warn("On an operator's word, this voter no longer waits for {}", names);
       givenUp.addAll(names);
-      conclude(survey);
+      conclude(rounds);
     }
   }
 }

@@ -69,6 +69,43 @@ class EarlyAnswersTest {
     }
   }
 
+  /** Only its first answer could show an entry that it then committed with the early one. */
+  @Test
+  void aLeaderThatRestartsAfterItsAnswerIsAwaitedAgain(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(folder, 5)) {
+      cluster.nodes.forEach(node -> await("a whole log", node::hasWholeLog));
+      TestNode leader = cluster.leader();
+      List<TestNode> others = cluster.others(leader);
+      TestNode asker = others.getFirst();
+      int leaderId = leader.id();
+      int askerId = asker.id();
+      List<Integer> late = List.of(others.get(2).id(), others.get(3).id());
+      Incarnation led = leader.claim().incarnation();
+      long version = write(leader, 1);
+      cluster.nodes.forEach(each -> assertThat(version(each)).isEqualTo(version));
+      asker.powerOff();
+      cluster.cut((from, to) -> from == askerId && late.contains(to));
+      asker.start();
+      await("the early answers", () -> asker.awaited().size() == late.size());
+
+      // Nobody is elected, so the others stay in the leader's term.
+      cluster.muteAll(RaftCall.class);
+      cluster.cut((from, to) -> from == askerId && (late.contains(to) || to == leaderId));
+      leader.powerOff();
+      leader.start();
+      await(
+          "news of the restart",
+          () -> asker.claim().known().getOrDefault(leaderId, led).outranks(led));
+      cluster.cut((from, to) -> from == askerId && to == leaderId);
+
+      List<String> ofLeader = List.of(Integer.toString(leaderId));
+      await("the late answers", () -> asker.runsRaft() || asker.awaited().equals(ofLeader));
+      assertThat(asker.runsRaft()).isFalse();
+      cluster.heal();
+      assertThat(version(asker)).isEqualTo(version);
+    }
+  }
+
   /** The last one may have led, and committed an entry with the early one after its answer. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

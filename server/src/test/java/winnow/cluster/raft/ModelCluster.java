@@ -2,14 +2,17 @@ package winnow.cluster.raft;
 
 import static winnow.cluster.raft.ModelMachine.with;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import winnow.cluster.raft.ModelMachine.Answer;
 import winnow.cluster.raft.ModelMachine.Entry;
@@ -35,7 +38,10 @@ final class ModelCluster implements Cloneable {
     NO_WITNESSES,
     WITNESSES_NOT_TOLD,
     SUCCESSORS_LOOK_ALIKE,
-    SUCCESSOR_NOT_ANNOUNCED
+    SUCCESSOR_NOT_ANNOUNCED,
+    ANSWERS_NEVER_AGE,
+    ANSWERS_UNDER_WAY_COUNT,
+    NOBODY_IS_FENCED
   }
 
   /**
@@ -50,6 +56,8 @@ final class ModelCluster implements Cloneable {
    * @param saved the machines of the members up to this one may be saved with their memory, and
    *     resumed. Any log may then be emptied too. With 0, notes need no witnesses, which allows
    *     more histories.
+   * @param rounds whether answers pass through the real {@link SurveyRounds}. They may then be long
+   *     under way, and a member may be given up or lose its address, even while it runs.
    */
   record Scenario(
       List<Voters> voters,
@@ -60,7 +68,8 @@ final class ModelCluster implements Cloneable {
       int terms,
       int entries,
       Flaw flaw,
-      int saved) {
+      int saved,
+      boolean rounds) {
     Scenario(
         List<Voters> voters,
         int mortals,
@@ -70,17 +79,26 @@ final class ModelCluster implements Cloneable {
         int terms,
         int entries,
         Flaw flaw) {
-      this(voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, 0);
+      this(voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, 0, false);
     }
 
     Scenario saving(int members) {
       return new Scenario(
-          voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, members);
+          voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, members, rounds);
     }
 
     Scenario with(Flaw other) {
       return new Scenario(
-          voters, mortals, movers, firstCandidate, starts, terms, entries, other, saved);
+          voters, mortals, movers, firstCandidate, starts, terms, entries, other, saved, rounds);
+    }
+
+    Scenario inRounds() {
+      return new Scenario(
+          voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, saved, true);
+    }
+
+    Set<Deed> deeds() {
+      return rounds ? EnumSet.allOf(Deed.class) : EnumSet.range(Deed.DIES, Deed.GETS_A_LATE_APPEND);
     }
   }
 
@@ -107,14 +125,19 @@ final class ModelCluster implements Cloneable {
     HEARS,
     GETS_THE_VOTE_OF,
     APPENDS_TO,
-    GETS_A_LATE_APPEND
+    GETS_A_LATE_APPEND,
+    ASKS,
+    GETS_THE_ANSWER_OF,
+    GIVES_UP,
+    FINDS_AN_EMPTY_NODE_FOR,
+    IS_ELECTED
   }
 
   /** The machines are given by position. */
   record Step(int doer, Deed deed, int other) {}
 
   /** An incarnation is a multiple of this, plus a step for each time that it was taken over. */
-  private static final int CLAIM = 1000;
+  static final int CLAIM = 1000;
 
   private final Scenario scenario;
   private final int members;
@@ -125,6 +148,7 @@ final class ModelCluster implements Cloneable {
 
   // Sets of bits.
   private int restoredMembers;
+  private int goneMembers;
   private int ledTerms = 1 << 1;
 
   private String breach;
@@ -152,7 +176,12 @@ final class ModelCluster implements Cloneable {
   }
 
   static boolean sameClaim(int incarnation, int other) {
-    return incarnation / CLAIM == other / CLAIM;
+    return incarnation / CLAIM == other / CLAIM && isFence(incarnation) == isFence(other);
+  }
+
+  /** The last step of a claim stands for {@link Incarnations#fence}. */
+  static boolean isFence(int incarnation) {
+    return incarnation % CLAIM == CLAIM - 1;
   }
 
   Optional<String> breach() {
@@ -161,8 +190,9 @@ final class ModelCluster implements Cloneable {
 
   List<Step> steps() {
     List<Step> steps = new ArrayList<>();
+    Set<Deed> deeds = scenario.deeds();
     for (int i = 0; i < machines.size(); i++) {
-      for (Deed deed : Deed.values()) {
+      for (Deed deed : deeds) {
         if (may(machines.get(i), deed)) {
           steps.add(new Step(i, deed, i));
         }
@@ -214,6 +244,9 @@ final class ModelCluster implements Cloneable {
               && it.term < scenario.terms()
               && votersOf(it).current().contains(it.member);
       case WINS -> it.role == Role.CANDIDATE && votersOf(it).hasMajority(it.backers::containsKey);
+      case IS_ELECTED ->
+          may(it, Deed.STANDS)
+              && votersOf(it).hasMajority(id -> machinesOf(id).anyMatch(one -> mayBack(one, it)));
       case ADDS_AN_ENTRY -> it.role == Role.LEADER && it.log.size() <= scenario.entries();
       case CHANGES_THE_VOTERS ->
           it.role == Role.LEADER
@@ -238,19 +271,31 @@ final class ModelCluster implements Cloneable {
               && may(it, Deed.STARTS_WITH_THE_FOLDER_OF, other);
       case PRESUMES_THE_LEAD_OF -> it.presumedLeader == 0 && mayName(it, other);
       case SUSPECTS -> it.suspect == 0 && mayName(it, other);
-      case HEARS ->
-          it.role == Role.SURVEYING && other.role != Role.DOWN && it.member != other.member;
+      case HEARS, ASKS ->
+          it.role == Role.SURVEYING
+              && other.role != Role.DOWN
+              && it.member != other.member
+              && !may(it, Deed.GETS_THE_ANSWER_OF, other);
+      case GETS_THE_ANSWER_OF -> it.surveyor != null && it.surveyor.awaitsAnswerOf(other.member);
+      case GIVES_UP, FINDS_AN_EMPTY_NODE_FOR ->
+          it.surveyor != null
+              && it.member != other.member
+              && !it.surveyor.takesForGone(other.member)
+              && mayBeRestored(other);
       case GETS_THE_VOTE_OF ->
           it.role == Role.CANDIDATE
               && heeds(other, it)
               && votersOf(it).all().contains(other.member)
               && other.term < it.term
-              && it.end().reaches(other.end())
-              && it.end().reaches(other.floor);
+              && mayBack(other, it);
       case APPENDS_TO ->
           it.role == Role.LEADER && heeds(other, it) && votersOf(it).all().contains(other.member);
       default -> false;
     };
+  }
+
+  private static boolean mayBack(ModelMachine it, ModelMachine candidate) {
+    return it.runsRaft() && candidate.end().reaches(it.end()) && candidate.end().reaches(it.floor);
   }
 
   /** A snapshot shows nothing unless its node starts both before and after it is resumed. */
@@ -278,10 +323,10 @@ final class ModelCluster implements Cloneable {
         && it.term <= caller.term;
   }
 
-  /** A member whose folder goes back, or runs twice, is one of the F. */
+  /** A member whose folder goes back or runs twice, or that is taken for gone, is one of the F. */
   private boolean mayBeRestored(ModelMachine it) {
     int voters = scenario.voters().getFirst().current().size();
-    return 2 * Integer.bitCount(restoredMembers | 1 << it.member) < voters;
+    return 2 * Integer.bitCount(restoredMembers | goneMembers | 1 << it.member) < voters;
   }
 
   private Voters votersOf(ModelMachine it) {
@@ -289,6 +334,9 @@ final class ModelCluster implements Cloneable {
   }
 
   private Survey survey(ModelMachine it) {
+    if (it.surveyor != null) {
+      return it.surveyor.survey();
+    }
     Survey survey = new Survey(it.member, it.status(scenario.voters()));
     it.answers.forEach(
         (id, answer) -> {
@@ -327,6 +375,7 @@ final class ModelCluster implements Cloneable {
       ModelCluster next = (ModelCluster) super.clone();
       next.machines = machines.stream().map(ModelMachine::clone).toList();
       next.take(next.machines.get(step.doer()), step.deed(), next.machines.get(step.other()));
+      next.machines.forEach(next::review);
       next.machines.forEach(next::settle);
       next.machines.forEach(next::forgive);
       return next;
@@ -376,6 +425,44 @@ final class ModelCluster implements Cloneable {
         }
       }
       case GETS_A_LATE_APPEND -> append(deadLeader, it);
+      case ASKS -> ask(it, other);
+      case GETS_THE_ANSWER_OF -> it.surveyor = it.surveyor.answeredBy(other.member);
+      case GIVES_UP -> it.surveyor = it.surveyor.givingUp(gone(other));
+      case FINDS_AN_EMPTY_NODE_FOR -> it.surveyor = it.surveyor.findingEmptied(gone(other));
+      case IS_ELECTED -> elect(it);
+    }
+  }
+
+  /** A whole election in one step, so that a floor that is too low soon shows. */
+  private void elect(ModelMachine it) {
+    take(it, Deed.STANDS, it);
+    for (ModelMachine other : machines) {
+      if (may(it, Deed.GETS_THE_VOTE_OF, other)) {
+        take(it, Deed.GETS_THE_VOTE_OF, other);
+      }
+    }
+    if (may(it, Deed.WINS)) {
+      win(it);
+    }
+  }
+
+  private int gone(ModelMachine it) {
+    goneMembers |= 1 << it.member;
+    return it.member;
+  }
+
+  /** A real process and its survey share what they know of incarnations. */
+  private void review(ModelMachine it) {
+    if (it.surveyor != null) {
+      it.surveyor = it.surveyor.knowing(it.known);
+      boolean fences = scenario.flaw() != Flaw.NOBODY_IS_FENCED;
+      it.learn(Maps.filterValues(it.surveyor.known(), known -> fences || !isFence(known)));
+    }
+  }
+
+  private void beginSurvey(ModelMachine it) {
+    if (scenario.rounds()) {
+      it.surveyor = new ModelSurveyor(it.member, it.status(scenario.voters()), scenario.flaw());
     }
   }
 
@@ -426,6 +513,7 @@ final class ModelCluster implements Cloneable {
       it.learn(note.known());
     }
     it.role = Role.SURVEYING;
+    beginSurvey(it);
     it.noted =
         note != null
             && !(needsWitnesses() && note.witnesses().equals(Witnesses.NONE))
@@ -453,11 +541,22 @@ final class ModelCluster implements Cloneable {
   }
 
   private void hear(ModelMachine it, ModelMachine other) {
+    ask(it, other);
+    if (it.surveyor != null) {
+      take(it, Deed.GETS_THE_ANSWER_OF, other);
+    }
+  }
+
+  private void ask(ModelMachine it, ModelMachine other) {
     other.learn(it.known);
     it.learn(other.known);
     // One that has just been outranked answers from its disk.
     settle(other);
     LogStatus status = other.status(scenario.voters());
+    if (it.surveyor != null) {
+      it.surveyor = it.surveyor.asked(other, status);
+      return;
+    }
     Answer answer = new Answer(status, other.committed > 0, other.knownOf(other.member));
     it.answers = with(it.answers, other.member, answer);
   }
@@ -465,13 +564,16 @@ final class ModelCluster implements Cloneable {
   private void run(ModelMachine it, Floor floor) {
     boolean succeeds = it.noted && !it.telling;
     it.answers = Map.of();
+    it.surveyor = null;
     it.own = succeeds ? it.successor : it.own;
     it.learn(it.member, it.own);
     it.telling =
         succeeds
             && !it.note.witnesses().equals(Witnesses.NONE)
             && scenario.flaw() != Flaw.WITNESSES_NOT_TOLD;
-    if (!it.telling) {
+    if (it.telling) {
+      beginSurvey(it);
+    } else {
       it.follow((int) floor.term());
       it.floor = floor.end();
       it.noted = false;

@@ -59,6 +59,9 @@ final class ModelMachine implements Cloneable {
   LogEnd floor = LogEnd.EMPTY;
   Map<Integer, Answer> answers = Map.of();
 
+  /** In a scenario with rounds it takes the place of {@link #answers}. */
+  ModelSurveyor surveyor;
+
   /** A leader's acknowledged entries by follower, or a candidate's voters. */
   Map<Integer, Integer> backers = Map.of();
 
@@ -112,7 +115,7 @@ final class ModelMachine implements Cloneable {
     heard.forEach(this::learn);
   }
 
-  /** As in {@link Ballots#count} and {@link Surveyor}, news spoils an election or an answer. */
+  /** As in {@link Ballots#count} and {@link SurveyRounds}, news spoils an election or an answer. */
   void learn(int other, int incarnation) {
     if (incarnation <= knownOf(other)) {
       return;
@@ -142,6 +145,7 @@ final class ModelMachine implements Cloneable {
     suspect = 0;
     floor = LogEnd.EMPTY;
     answers = Map.of();
+    surveyor = null;
   }
 
   void resume(Snapshot snapshot) {

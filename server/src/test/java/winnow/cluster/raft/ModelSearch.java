@@ -1,5 +1,7 @@
 package winnow.cluster.raft;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Splitter;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -50,6 +52,7 @@ final class ModelSearch {
   }
 
   static Optional<String> all(Scenario scenario, String opening) {
+    checkArgument(!scenario.rounds(), "a fingerprint leaves the rounds out");
     Set<Long> seen = new HashSet<>();
     Deque<Visit> open = new ArrayDeque<>(List.of(open(scenario, opening)));
     while (!open.isEmpty()) {
@@ -106,7 +109,7 @@ final class ModelSearch {
     SplittableRandom random = new SplittableRandom(1);
     for (int history = 0; history < histories; history++) {
       Map<Deed, Double> odds = new EnumMap<>(Deed.class);
-      for (Deed deed : Deed.values()) {
+      for (Deed deed : scenario.deeds()) {
         odds.put(deed, Math.pow(0.03, random.nextDouble()));
       }
       Visit now = opened;

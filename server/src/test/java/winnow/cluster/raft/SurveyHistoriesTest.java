@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +30,8 @@ import winnow.cluster.raft.ModelCluster.Scenario;
  * of its log in voter 2's memory, and counts as current if its next survey finds that note.
  *
  * <p>The short cut that it does take, a {@link RestartNote}, is tried on a {@link ModelCluster},
- * with terms, late messages, copies, snapshots of memory and changes of voters.
+ * with terms, late messages, copies, snapshots of memory and changes of voters. So are the {@link
+ * SurveyRounds}.
  */
 class SurveyHistoriesTest {
   private enum Notes {
@@ -274,6 +276,59 @@ class SurveyHistoriesTest {
       String history = ONE_MOVES + afterMove;
       assertThat(ModelSearch.replay(sound.with(flaw), history)).contains(LOSS);
       assertThat(ModelSearch.replay(sound, history)).contains("impossible: 1 trusts its note");
+    }
+  }
+
+  /** The leader holds an acknowledgement that voter 1 has forgotten. Any voter may pause. */
+  @Nested
+  class WithAnswersThatAge {
+    private static final String LOSS = WithRestartNotes.LOSS;
+    private static final String FORGOTTEN =
+        "5 adds an entry; 5 appends to 1; 1 dies; 1 loses its last entry; 1 starts;";
+    private static final Scenario FIVE =
+        new Scenario(WithRestartNotes.FIVE, 5, 0, 1, 3, 3, 1, Flaw.NONE).inRounds();
+
+    @ParameterizedTest
+    @ValueSource(
+        strings = {
+          "",
+          "1 hears 2; 1 hears 5; 5 appends to 2",
+          "1 asks 2; 5 appends to 2",
+          "1 gives up 5",
+          "1 finds an empty node for 5"
+        })
+    void noRandomHistoryLosesTheEntry(String next) {
+      assertThat(ModelSearch.random(FIVE, FORGOTTEN + next, 2000, 30)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+      "ANSWERS_NEVER_AGE, 1 asks 2; 5 appends to 2",
+      "ANSWERS_UNDER_WAY_COUNT, 1 asks 2; 5 appends to 2",
+      "NOBODY_IS_FENCED, 1 gives up 5",
+      "NOBODY_IS_FENCED, 1 finds an empty node for 5"
+    })
+    void oneDoesWithAPartOfTheRuleLeftOut(Flaw flaw, String next) {
+      assertThat(ModelSearch.random(FIVE.with(flaw), FORGOTTEN + next, 2000, 30).orElseThrow())
+          .endsWith(LOSS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("winnow.cluster.raft.SurveyHistoriesTest$WithRestartNotes#large")
+    void noneDoesWithCopiesNotesAndChangesOfVoters(Scenario scenario) {
+      assertThat(ModelSearch.random(scenario.saving(2).inRounds(), "", 300, 100)).isEmpty();
+    }
+
+    @Test
+    void aLeaderThatHasRestartedSinceItsAnswerVouchesForNothing() {
+      String history =
+          """
+          1 hears 2; 1 hears 5; 5 appends to 2; 5 dies; 5 reboots; 5 starts; 5 hears 3;
+          1 hears 3; 1 hears 4; 1 finds its floor; 3 is elected
+          """;
+
+      assertThat(ModelSearch.replay(FIVE, FORGOTTEN + history))
+          .contains("impossible: 1 finds its floor");
     }
   }
 
