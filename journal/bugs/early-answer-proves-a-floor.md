@@ -16,7 +16,9 @@ A second record tester (a model) lost the row once more, with an empty node at t
 The tester of the ledger fixes (a model) found that `give-up` then spoke of damaged logs, since nobody was listed during the new round. It now says that no voter is awaited.
 The test of a returning leader failed once by its own fault: it read "current" and the incarnation at two moments.
 
-**Test.** `EarlyAnswersTest` shows the rule on three voters. It does not stage the loss itself, which only the tester's script does.
+**Test.** `EarlyAnswersTest` shows the rule on three voters. The rule is in `SurveyRounds`, which knows no clock. A question that times out changes only whom an operator is told of.
+`SurveyHistoriesTest.WithAnswersThatAge` drives that class through seeded histories, with answers under way, restores, and voters that are given up or replaced while they run.
+They lose the entry if answers never age, if those under way count, or if nobody is outranked. They also found [another loss](forgotten-leader-still-vouches.md). They are random, and leave out pairs, sole voters and accepted damage.
 
 **Cost.** A full restart takes one more round of questions, about 100 ms. A voter that answers and then dies before the last one is back is now awaited.
 A voter that was given up cannot use its restart note when it returns.
