@@ -10,4 +10,7 @@
 
 **Test.** `FollowingJobsTest.aPositionThatIsAnExpiredRow…`.
 
-**Still open** for a role that reads the marker only through a view. Checking that too refused sound views once any marker had expired, and told whether a hidden row exists, as the tester of the last fixes (a model) showed. It was undone (`aGrantedViewOutlives…`).
+**Behind a view.** A first attempt for a role that reads the marker only through a view refused sound views once any marker had expired, and told whether a hidden row exists, as the tester of the last fixes (a model) showed (`aGrantedViewOutlives…`).
+Now [one rule](position-check-reads-hidden-rows.md) decides: a marker that the view itself picks is sought among the expired keys, and the error gives no number.
+
+**Cost.** If the role's own condition can pick the marker, as in `WHERE day = 2` outside the view, the read is refused once any marker has expired.

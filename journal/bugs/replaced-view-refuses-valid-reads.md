@@ -11,9 +11,12 @@ The second part was missing at first: the tester of the last fixes (a model) got
 
 **Test.** `FollowingJobsTest.aViewThatShowsNoRowNumbersVoidsNoPosition`.
 
-**A view's own bound.** A view that shows `_seq` was still refused for its own bound, since a plan no longer says where a view ends. The statement is now planned once more without that view's constant bounds,
-and only that plan is held against the view's replacement (`norDoesAViewVoidABoundOfItsOwn`). Excusing a start that equals the view's bound would have been shorter, but hides a job's lower position (`aViewsOwnBoundExcuses…`).
+**A view's own bound.** A view that shows `_seq` was still refused for its own bound, since a plan no longer says where a view ends. Its comparisons with constants now carry a mark through planning,
+and are no bounds when the plan is held against that view's replacement (`norDoesAViewVoidABoundOfItsOwn`).
 
-**Cost.** One more planning for each such view. A bound on the table itself is still refused if the same statement also reads a replaced view that shows that table's `_seq`.
+**Failed attempts.** Excusing a start that equals the view's bound hides a job's lower position (`aViewsOwnBoundExcuses…`). Planning the statement again, with -1 for the view's constants,
+also altered a subquery that gives the position. The tester of the last fixes (a model) found that (`aReplacedViewMaySeek…`).
 
-**Still open.** The second plan also alters a subquery that gives the position, so a view with both can be refused (`aReplacedViewMaySeek…`). The tester of the last fixes (a model) found it. Marking the view's constants in the one real plan was not tried.
+**A lead.** A position was not checked at all if the view showed `CASE … THEN _seq END`. A bound on a `CASE` is now one on each of its results (`aCaseInAReplacedView…`).
+
+**Cost.** A bound on the table itself is still refused if the same statement also reads a replaced view that shows that table's `_seq`.

@@ -20,4 +20,10 @@ None helps if one backup is restored under a fast clock and then under a right o
 
 **Tests.** `BackupGuardsTest.aPositionFromARestoreThatNumberedHigherIsRefused`. `BackupTest` took its upper bound from the function under test, and now works it out itself.
 
-**Still open.** The numbers can still fall (`RestoredNumbersTest.aBackupFromAheadOfTheClock…`, expected to fail). A job that first reads once the new cluster has come that near its position is not told.
+**The rest has no fix.** Take a backup, a new cluster, and a right clock, and let that restore number from n. In one history nothing else happened. In the other, the same backup was restored before, on machines that are gone,
+under a fast clock that showed this same time. That restore had the same inputs, so it numbered from n too, and a job reached n + 100 there. A restore only reads the folder, so the later cluster is the same in both histories.
+Once it has passed n + 100, it must serve that position to its own job in the first history, and refuse it in the second. A faster clock makes the earlier numbers higher still, whatever rising formula is used.
+
+A random part in the first number would make such a meeting unlikely. But it must be wider than a cluster's rows, and then a later restore numbers lower even with right clocks. A position that names its cluster would break every job that follows the manual.
+
+`RestoredNumbersTest.aBackupFromAheadOfTheClock…` stays expected to fail. backup.md had said that all such jobs are refused, though in no release, and now says which.

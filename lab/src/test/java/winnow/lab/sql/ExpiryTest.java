@@ -19,7 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
@@ -443,12 +442,14 @@ class ExpiryTest {
               "ids WHERE seq > (SELECT max(id + 0 * seq) FROM ids WHERE id < 800)",
               "no_rows WHERE seq >= at",
               "no_rows WHERE seq - at >= 0",
-              "mine WHERE seq >= (SELECT max(at) FROM work)",
+              "mine WHERE seq >= (SELECT max(at) - 1900 FROM work)",
               "behind")) {
         assertThatThrownBy(() -> rows(clerk, "SELECT * FROM " + rows), rows)
             .hasFieldOrPropertyWithValue("SQLState", EXPIRED)
             .hasMessageContaining("only rows that a view hides could tell");
       }
+      assertThat(rows(clerk, "SELECT id FROM mine WHERE seq >= (SELECT min(at) FROM work)"))
+          .hasSize(2);
     }
   }
 
@@ -456,7 +457,11 @@ class ExpiryTest {
   void aComparisonThatIsOnlyCountedIsNoBound() throws Exception {
     fill();
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
-    KnownBug.shows("have expired", () -> rows(db, "SELECT count(_seq > 100) FROM t"));
+    assertThat(number(db, "SELECT count(_seq > 100) FROM t")).isEqualTo(1500);
+    assertThat(number(db, "SELECT count(b) FROM (SELECT NOT _seq < 100 AS b FROM t LIMIT 9999) x"))
+        .isEqualTo(1500);
+    refused(EXPIRED, db, "SELECT count(_seq > 100 OR NULL) FROM t");
+    refused(EXPIRED, db, "SELECT count(CASE WHEN _seq > 100 THEN id END > 0) FROM t");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,12 +139,19 @@ class FollowingJobsTest {
     execute(
         admin,
         "CREATE VIEW v AS SELECT id FROM t WHERE _seq >= (SELECT _seq FROM closes WHERE day = 1)");
-    try (Connection member = memberWhoReads("v")) {
+    String join = " AS SELECT day, id FROM t, closes c WHERE t._seq > c._seq";
+    execute(admin, "CREATE VIEW any_day" + join + "; CREATE VIEW joined" + join + " AND day = 1");
+    execute(admin, "CREATE VIEW unclosed" + join + " AND day = 2");
+    try (Connection member = memberWhoReads("v, any_day, joined, unclosed")) {
       assertThat(rows(member, "TABLE v")).containsExactly("3");
       execute(admin, "ALTER TABLE closes EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
 
       refused("72000", job, "TABLE v");
-      KnownBug.shows("an error 72000", () -> refused("72000", member, "TABLE v"));
+      refused("72000", member, "TABLE v");
+      refused("72000", member, "SELECT day, count(*) FROM joined WHERE id > 0 GROUP BY 1");
+      assertThat(rows(member, "TABLE unclosed")).isEmpty();
+      refused("72000", member, "SELECT id FROM any_day WHERE day = 1");
+      refused("72000", member, "SELECT id FROM any_day WHERE day = 2");
     }
   }
 
@@ -157,10 +165,8 @@ class FollowingJobsTest {
     execute(admin, view.replace(" v ", " w ") + "id < 0");
     try (Connection member = memberWhoReads("v, w")) {
       for (int id : new int[] {1, 7}) {
-        refused(
-            "22023",
-            member,
-            "SELECT id FROM v WHERE seq >= (SELECT count(*) FROM v WHERE id = " + id + ")");
+        String query = "SELECT id FROM v WHERE seq >= (SELECT count(*) FROM v WHERE id = %d)";
+        assertThat(rows(member, query.formatted(id))).containsExactly("2");
       }
       refused("22023", member, "SELECT id FROM w WHERE seq >= total::numeric(2, 1)");
       refused("22023", member, "SELECT id FROM w WHERE seq >= total::numeric(2, 2)");
@@ -189,7 +195,21 @@ class FollowingJobsTest {
             + last
             + ")");
 
-    KnownBug.shows("more than one row", () -> assertThat(rows(admin, "TABLE v")).hasSize(2));
+    assertThat(rows(admin, "TABLE v")).hasSize(2);
+  }
+
+  @Test
+  void aCaseInAReplacedViewHidesNoStalePosition() throws SQLException {
+    String view = "CREATE OR REPLACE VIEW v AS SELECT CASE WHEN %s THEN _seq END AS seq FROM t";
+    execute(admin, view.formatted("true"));
+    for (String condition : List.of("_seq >= 1", "id > 0")) {
+      execute(admin, view.formatted(condition));
+      refused("22023", job, "SELECT * FROM v WHERE seq >= 1");
+      assertThat(rows(job, "SELECT max(seq) FROM v WHERE seq >= 0")).containsExactly("1");
+    }
+    String sought = " WHERE _seq >= (SELECT max(CASE WHEN _seq < 2 THEN _seq END) FROM t)";
+    execute(admin, view.formatted("true") + sought);
+    refused("22023", job, "TABLE v");
   }
 
   @Test
@@ -199,11 +219,11 @@ class FollowingJobsTest {
         "CREATE VIEW %s AS SELECT _seq AS seq, (SELECT min(id * %d) FROM t) AS total FROM t WHERE id < 0;";
     execute(admin, view.formatted("low", 1) + view.formatted("high", 1000));
     try (Connection member = memberWhoReads("low, high")) {
-      assertThat(rows(member, "SELECT seq FROM high WHERE seq >= total")).isEmpty();
-
-      KnownBug.shows(
-          "SQLSTATE 22023",
-          () -> assertThat(rows(member, "SELECT seq FROM low WHERE seq >= total")).isEmpty());
+      for (String name : List.of("low", "high")) {
+        refused("22023", member, "SELECT seq FROM " + name + " WHERE seq >= total");
+        refused("22023", member, "SELECT count(*) FILTER (WHERE seq >= total) FROM " + name);
+        assertThat(rows(member, "SELECT total FROM " + name + " WHERE seq >= 0")).isEmpty();
+      }
     }
   }
 
@@ -296,7 +316,36 @@ class FollowingJobsTest {
 
   @Test
   void aJobThatGoesByArrivalSeesNoRowAgainAfterASwap() throws SQLException {
-    String query = "SELECT id FROM t WHERE arrival_time(_seq) > " + lastArrival();
+    String since = "SELECT id FROM t WHERE arrival_time(_seq) > ";
+    String seen = lastArrival();
+    execute(admin, "CREATE TABLE seen (PRIMARY KEY (job)) AS SELECT 1 AS job, " + seen + " AS at");
+    assertThat(rows(job, since + seen)).isEmpty();
+    execute(admin, COPY + SWAP);
+
+    refused("22023", job, since + seen);
+    refused("22023", job, since.replace(">", ">=") + seen + " AND arrival_time(_seq) < now()");
+    refused("22023", job, since + "(SELECT max(at) FROM seen)");
+    refused("22023", job, "SELECT id FROM t, seen WHERE job = 1 AND arrival_time(t._seq) > at");
+    for (String report :
+        List.of(
+            "now() - interval '1 hour'",
+            "now() - (now() - " + seen + ")",
+            "current_date - 1",
+            "'2020-01-01'",
+            seen + " + interval '7 ms'")) {
+      assertThat(rows(job, since + report)).as(report).hasSize(2);
+    }
+    String again = lastArrival();
+    execute(admin, "INSERT INTO t VALUES (3)");
+    assertThat(rows(job, since + again)).containsExactly("3");
+    execute(
+        admin, "CREATE VIEW v AS TABLE t; COMMIT; CREATE OR REPLACE VIEW v AS " + since + again);
+    assertThat(rows(job, "TABLE v")).containsExactly("3");
+  }
+
+  @Test
+  void aJobThatGoesByItsOwnClockSeesNoRowAgainAfterASwap() throws SQLException {
+    String query = "SELECT id FROM t WHERE arrival_time(_seq) > interval '7 ms' + " + lastArrival();
     assertThat(rows(job, query)).isEmpty();
     execute(admin, COPY + SWAP);
 
@@ -332,6 +381,17 @@ class FollowingJobsTest {
     String time = rows(job, "SELECT max(arrival_time(_seq)) FROM t").getFirst();
     Pause.millis(600);
     return "timestamptz '" + time + "'";
+  }
+
+  @Test
+  void aBlockListsTheFloorThatItReadsBy() throws SQLException {
+    execute(job, "BEGIN; SELECT watermark()");
+    execute(admin, "ALTER TABLE t EXPIRE BEFORE " + position);
+
+    assertThat(rows(job, "SELECT id FROM t WHERE _seq >= (SELECT floor FROM sys.tables)"))
+        .hasSize(2);
+    execute(job, "COMMIT; BEGIN");
+    assertThat(number(job, "SELECT floor FROM sys.tables")).isEqualTo(position);
   }
 
   @Test

@@ -164,6 +164,30 @@ class BackupGuardsTest {
   }
 
   @Test
+  void theArrivalTimeOfARowThatTheBackupLacksIsRefused() throws Exception {
+    String since = "SELECT count(*) FROM t WHERE arrival_time(_seq) > ";
+    String last = "SELECT quote_literal(max(arrival_time(_seq))::text) FROM t";
+    create("");
+    insert("t", 1, 1);
+    String saved = rows(db, last).getFirst();
+    run("backup", backup);
+    String lost = saved;
+    // A whole second is taken for a report's time.
+    for (int day = 2; lost.equals(saved) || !lost.contains("."); day++) {
+      insert("t", day, 1);
+      lost = rows(db, last).getFirst();
+    }
+    restoreIntoANewCluster();
+    insert("t", 2, 1);
+
+    String follow = since + lost;
+    assertThatThrownBy(() -> number(db, follow)).hasMessageContaining("in a gap");
+    assertThat(number(db, since + saved)).isEqualTo(100);
+    assertThat(number(db, since + rows(db, last).getFirst())).isZero();
+    assertThat(number(db, since + "now() - (now() - timestamptz " + lost + ")")).isEqualTo(100);
+  }
+
+  @Test
   void rowsThatExpireWhileABackupRunsStayUntilItHasThem() throws Exception {
     stop();
     node = EmbeddedNode.start(dir.resolve("second"), "extent.rows=100", "expiry.graceMillis=5000");

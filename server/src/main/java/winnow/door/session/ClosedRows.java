@@ -29,14 +29,20 @@ final class ClosedRows {
     return last.endSeq;
   }
 
-  /** For a block's listings: with only the closings whose rows its watermark covers. */
+  /**
+   * For a block's listings: with only the closings whose rows its watermark covers, and the floors
+   * that it reads by.
+   */
   static Catalog coveredBy(Catalog catalog, long watermark) {
     CatalogObjects objects = catalog.objects();
     for (var each : catalog.objects().lifetimes().entrySet()) {
       TableLifetime lifetime = each.getValue();
-      if (lifetime.closed().endSeq() > watermark) {
-        objects =
-            objects.with(each.getKey(), lifetime.with(lifetime.closed().coveredBy(watermark)));
+      if (lifetime.closed().endSeq() > watermark || lifetime.floor().since() > watermark) {
+        TableLifetime seen =
+            lifetime
+                .with(lifetime.closed().coveredBy(watermark))
+                .with(lifetime.floor().seenAt(watermark));
+        objects = objects.with(each.getKey(), seen);
       }
     }
     return catalog.with(objects);

@@ -23,6 +23,18 @@ record ArrivalBound(BinaryOperator<Expr> passes, boolean readsArrival) {
         readsArrival || Plans.calls(value, Set.of("arrival_time")));
   }
 
+  /** The comparison, for a row that arrived at this time. */
+  Expr at(long micros, Expr position) {
+    Expr time = Expr.Literal.of(micros, Type.TIMESTAMPTZ);
+    return withArrival(passes.apply(new Expr.Ref(0, Type.INT8), position), time);
+  }
+
+  private static Expr withArrival(Expr expr, Expr time) {
+    return expr instanceof Expr.Call call && call.function().equals("arrival_time")
+        ? time
+        : expr.mapOperands(operand -> withArrival(operand, time));
+  }
+
   /**
    * Below the floor if it lets the last expired row pass, but not the first row of all. Otherwise
    * 0: rows between those two may pass, so it excuses no other bound.

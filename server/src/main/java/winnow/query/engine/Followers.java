@@ -9,11 +9,14 @@ import static winnow.query.engine.LowerBounds.call;
 import static winnow.query.engine.LowerBounds.uncast;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
 import winnow.query.engine.LowerBounds.All;
 import winnow.query.engine.LowerBounds.Any;
 import winnow.query.engine.LowerBounds.Bound;
@@ -24,7 +27,7 @@ import winnow.query.engine.LowerBounds.Start;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
-import winnow.query.sql.NumberedViews;
+import winnow.query.sql.ViewBounds;
 
 /**
  * Refuses a statement that asks for a table's rows from one of its {@link VoidPositions}, as a job
@@ -37,39 +40,60 @@ final class Followers {
   /** Each of many nested views that read a column twice doubles the bounds on it. */
   private static final int MOST_ADDED_BOUNDS = 20_000;
 
+  private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=", "=");
+
+  private static final Set<String> CLOCKS =
+      Identifiers.words(
+          "now current_timestamp transaction_timestamp statement_timestamp localtimestamp current_date");
+
   private final Query query;
   private final StartPositions positions;
   private final Function<Plan.Scan, VoidPositions> voidPositions;
   private int addedBounds;
 
-  private Followers(Query query, Function<Plan.Scan, VoidPositions> voidPositions) {
+  private Followers(Query query, @Nullable String view, boolean takesTimes) {
     this.query = query;
-    this.voidPositions = voidPositions;
-    this.positions = new StartPositions(query);
+    this.voidPositions = scan -> new VoidPositions(query, scan, view);
+    this.positions = new StartPositions(query, takesTimes);
   }
 
-  /** Takes a planner's plan. */
-  static void requireStartsKept(Query query, Plan plan, NumberedViews views) {
-    new Followers(query, scan -> new VoidPositions(query, scan, views.unbounded(), true))
-        .check(plan);
-    views
-        .bounded()
-        .forEach(
-            (view, unbounded) ->
-                new Followers(query, scan -> new VoidPositions(query, scan, Set.of(view), false))
-                    .check(unbounded));
+  /** Holds a planner's plan against what has happened to its tables, and to each of its views. */
+  static void requireStartsKept(Query query, Plan plan) {
+    ViewBounds bounds = query.viewBounds();
+    Plan marked = Objects.requireNonNullElse(bounds.marked(), plan);
+    check(query, plan, null, _ -> false);
+    bounds
+        .views()
+        .forEach(view -> check(query, marked, view, one -> bounds.isConstantOf(view, one)));
   }
 
-  private void check(Plan plan) {
+  private static void check(
+      Query query, Plan plan, @Nullable String view, Predicate<Expr> isNoBound) {
+    new Followers(query, view, false).checkAllBut(plan, isNoBound);
+    if (Plans.calls(plan, "arrival_time")) {
+      new Followers(query, view, true).checkAllBut(plan, isNoBound.or(Followers::goesByTheClock));
+    }
+  }
+
+  /** As a report on the last hour does. No row gave it its time. */
+  private static boolean goesByTheClock(Expr expr) {
+    return expr instanceof Expr.Call call
+        && COMPARISONS.contains(call.function())
+        && Plans.calls(call, CLOCKS);
+  }
+
+  private void checkAllBut(Plan plan, Predicate<Expr> isNoBound) {
     if (Plans.has(
         plan, each -> each instanceof Plan.Scan scan && voidPositions.apply(scan).mayExist())) {
-      check(withArguments(plan), OPEN);
+      check(withArguments(plan, isNoBound), OPEN);
     }
   }
 
   /** Binding it would also rewrite aggregates with DISTINCT, and hide their conditions. */
-  private Plan withArguments(Plan plan) {
-    return plan.map(this::withArguments, query.execution()::foldIfSafe);
+  private Plan withArguments(Plan plan, Predicate<Expr> isNoBound) {
+    return plan.map(
+        input -> withArguments(input, isNoBound),
+        expr -> query.execution().foldIfSafe(LowerBounds.without(expr, isNoBound)));
   }
 
   private void check(Plan plan, Start above) {
@@ -101,11 +125,11 @@ final class Followers {
         switch (plan) {
           case Plan.Aggregate groups ->
               groups.calls().stream()
-                  .map(call -> ofTotal(call.filter(), call.arguments()))
+                  .map(call -> ofTotal(call.function(), call.filter(), call.arguments()))
                   .toList();
           case Plan.Window window ->
               window.calls().stream()
-                  .map(call -> ofTotal(call.filter(), call.arguments()))
+                  .map(call -> ofTotal(call.function(), call.filter(), call.arguments()))
                   .toList();
           default -> List.of();
         };
@@ -117,8 +141,10 @@ final class Followers {
     return new Any(List.of(start, OPEN));
   }
 
-  private static Start ofTotal(Expr filter, List<Expr> arguments) {
-    Start addend = arguments.isEmpty() ? OPEN : LowerBounds.ofAddend(arguments.getFirst());
+  private static Start ofTotal(String function, Expr filter, List<Expr> arguments) {
+    Function<Expr, Start> reading =
+        function.equals("count") ? LowerBounds::ofCounted : LowerBounds::ofAddend;
+    Start addend = arguments.isEmpty() ? OPEN : reading.apply(arguments.getFirst());
     return new All(List.of(LowerBounds.of(filter, true), addend));
   }
 

@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
@@ -92,6 +94,14 @@ final class LowerBounds {
 
     /** The same as bounds on the parts of the value that it rises with: a + b > c is a > c - b. */
     Start solved() {
+      if (uncast(value) instanceof Expr.Case choice && isNumber(choice)) {
+        return new Any(
+            Stream.concat(choice.results().stream(), Stream.of(choice.otherwise()))
+                .filter(result -> sign(result) != 0)
+                .map(result -> result.columns().isEmpty() ? OPEN : of(result, position, source))
+                .distinct()
+                .toList());
+      }
       if (!(uncast(value) instanceof Expr.Call(String function, List<Expr> parts, Type type, _))
           || parts.isEmpty()
           || !parts.stream().allMatch(LowerBounds::isNumber)) {
@@ -126,6 +136,13 @@ final class LowerBounds {
   }
 
   private LowerBounds() {}
+
+  /** An expression of the same value, in which some comparisons are not taken for bounds. */
+  static Expr without(Expr expr, Predicate<Expr> isNoBound) {
+    return isNoBound.test(expr)
+        ? call("<>", expr, Expr.Literal.FALSE)
+        : expr.mapOperands(operand -> without(operand, isNoBound));
+  }
 
   /** Of the rows for which a condition is true, or else of those for which it is false. */
   static Start of(Expr condition, boolean holds) {
@@ -192,6 +209,17 @@ final class LowerBounds {
           when function.equals(parts.size() == 1 ? "-" : "/") ->
           ofAddend(parts.getFirst());
       default -> of(value, true);
+    };
+  }
+
+  /** For {@code count}, to which a comparison adds whether it is true or false. */
+  static Start ofCounted(Expr value) {
+    return switch (value) {
+      case Expr.Ref column -> new Deferred(column, LowerBounds::ofCounted);
+      case Expr.Cast cast -> ofCounted(cast.operand());
+      case Expr.Call call when List.of("<", "<=", ">", ">=", "not").contains(call.function()) ->
+          new All(call.arguments().stream().map(LowerBounds::ofCounted).toList());
+      default -> ofAddend(value);
     };
   }
 

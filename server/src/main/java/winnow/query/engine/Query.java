@@ -25,8 +25,8 @@ import winnow.query.plan.Plan;
 import winnow.query.read.ExpiredRows;
 import winnow.query.read.Fragment;
 import winnow.query.read.ReadPlan;
-import winnow.query.sql.NumberedViews;
 import winnow.query.sql.Schemas;
+import winnow.query.sql.ViewBounds;
 import winnow.query.sql.catalog.SystemRows;
 import winnow.verdict.index.Sought;
 import winnow.verdict.shard.KeyLookup;
@@ -48,7 +48,7 @@ final class Query {
   private final List<Batches> inputs = new ArrayList<>();
 
   private final UnreadRows unread;
-  private NumberedViews numberedViews = NumberedViews.NONE;
+  private ViewBounds viewBounds = ViewBounds.NONE;
   private boolean analyzed;
 
   /** The read whose batches are the result, if no operator holds or multiplies them on the way. */
@@ -119,8 +119,12 @@ final class Query {
   }
 
   /** Says through which views the statement may follow {@code _seq}. */
-  void setNumberedViews(NumberedViews views) {
-    numberedViews = views;
+  void setViewBounds(ViewBounds views) {
+    viewBounds = views;
+  }
+
+  ViewBounds viewBounds() {
+    return viewBounds;
   }
 
   boolean usesCache() {
@@ -143,7 +147,7 @@ final class Query {
     Plan bound = KeptPlans.bind(this, plan, true);
     // Only now is the watermark settled, and with it each floor.
     if (context.checksPositions()) {
-      Followers.requireStartsKept(this, plan, numberedViews);
+      Followers.requireStartsKept(this, plan);
       Plans.scans(bound)
           .forEach(
               scan ->

@@ -5,7 +5,9 @@ import static winnow.query.engine.ColumnOrigins.readsRowNumber;
 import static winnow.query.engine.LowerBounds.call;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +24,19 @@ import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.SortKey;
 import winnow.query.read.ExpiredRows;
+import winnow.query.sql.rel.ProbedTables;
 import winnow.verdict.shard.KeyLookup;
 
-/** Computes the positions of a query's bounds on {@code _seq}. That may run parts of its plan. */
-record StartPositions(Query query) {
+/**
+ * Computes the positions of a query's bounds on {@code _seq}. That may run parts of its plan.
+ *
+ * <p>A part of a view may have rows that the view leaves out. It runs only if the reader's own
+ * conditions cannot probe those, and no refusal gives its result. Otherwise the read is refused,
+ * whatever the rows are.
+ *
+ * @param takesTimes whether a row's arrival time stands for the position after that row
+ */
+record StartPositions(Query query, boolean takesTimes) {
   private static final String DATA_EXCEPTION = "22";
 
   /** The least start above 0 that a bound's positions give. */
@@ -33,7 +44,6 @@ record StartPositions(Query query) {
     Plan source = bound.source();
     boolean mayHaveExpired =
         source != null
-            && mayRead(source)
             && Plans.scans(source).anyMatch(scan -> VoidPositions.floor(query, scan) > 0);
     if (!voided.mayExist() && !(voided.ofTable() && mayHaveExpired)) {
       return 0;
@@ -49,7 +59,9 @@ record StartPositions(Query query) {
     }
     ArrivalBound test = bound.byArrival();
     long floor = VoidPositions.floor(query, voided.scan());
-    if (!bound.counts() || (test != null && floor == 0)) {
+    if (test != null && bound.counts() && takesTimes) {
+      return voidStartByArrival(bound, test, voided);
+    } else if (!bound.counts() || (test != null && floor == 0)) {
       return 0;
     }
     Expr first =
@@ -64,37 +76,56 @@ record StartPositions(Query query) {
         new Plan.Filter(new Plan.Project(source, List.of(first)), call(">", seq, number(0)));
     Plan least =
         new Plan.Limit(new Plan.Sort(starts, List.of(SortKey.ascending(seq))), number(1), null);
-    if (floor == 0 && !mayRead(source)) {
-      boolean isSafeToRun = voided.ofTable() && isOneTotal(source) && isUnaltered(bound.position());
-      if (!isSafeToRun || voided.refusal(numberIn(run(least))) != null) {
-        throw VoidPositions.refusalOfHidden();
-      }
-      return 0;
+    if (!mayRun(source)) {
+      throw voided.refusalOfHidden();
     }
     long found = firstNumber(least);
     if (found == 0) {
       Plans.scans(source).forEach(scan -> requirePositionKept(least, scan));
     }
-    return found;
+    return unlessHidden(found, source, voided);
   }
 
-  /** Whether it is a subquery's value, with no constant by which a reader could probe that. */
-  private static boolean isUnaltered(Expr position) {
-    return switch (position) {
-      case Expr.Cast cast -> cast.type().equals(Type.INT8) && isUnaltered(cast.operand());
-      case Expr.Ref _ -> true;
-      case Expr.Literal(Datum value, _) -> value.equals(new Datum.Word(0));
-      case Expr.Call call ->
-          List.of("single_row", "coalesce").contains(call.function())
-              && call.arguments().stream().allMatch(StartPositions::isUnaltered);
-      default -> false;
-    };
+  /** 0 unless it is void, so it excuses no other bound. The floor has a test of its own. */
+  private long voidStartByArrival(Bound bound, ArrivalBound test, VoidPositions voided) {
+    Plan source = bound.source();
+    Expr time = bound.position();
+    if (source != null) {
+      Batch row =
+          (isOneTotal(source) || namesOneRow(source)) && mayRun(source)
+              ? run(new Plan.Project(source, List.of(time)))
+              : null;
+      if (row == null) {
+        return 0;
+      }
+      time = Expr.Literal.of(row.column(0), 0, time.type());
+    }
+    long seq = new ArrivalPositions(query).firstSeq(test, query.execution().foldIfSafe(time));
+    if (seq < VoidPositions.floor(query, voided.scan()) || voided.refusal(seq) == null) {
+      return 0;
+    }
+    return source == null ? seq : unlessHidden(seq, source, voided);
+  }
+
+  /** A hidden position is judged alone, since a reader's own bound beside it could measure it. */
+  private long unlessHidden(long seq, Plan source, VoidPositions voided) {
+    if (mayRead(source)) {
+      return seq;
+    } else if (voided.refusal(seq) != null) {
+      throw voided.refusalOfHidden();
+    }
+    return 0;
   }
 
   /** For a position that reads both sides. Null unless the other is a subquery's one row. */
   @Nullable Expr withOtherSideAsConstants(Plan.Join join, int side, Expr position) {
     Plan other = join.children().get(1 - side);
-    Batch row = isOneTotal(other) && canRunAlone(other) ? firstRow(other) : null;
+    if (!isOneTotal(other) || !canRunAlone(other)) {
+      return null;
+    } else if (!mayRead(other)) {
+      throw ExpiredRows.positionIsHidden();
+    }
+    Batch row = run(other);
     if (row == null) {
       return null;
     }
@@ -138,6 +169,8 @@ record StartPositions(Query query) {
     long floor = VoidPositions.floor(query, scan);
     if (floor == 0) {
       return;
+    } else if (!mayRead(position) && probed().byColumn().contains(scan.table().id())) {
+      throw ExpiredRows.positionIsHidden();
     }
     BytesColumn key = onlyKey(scan);
     long seq = KeyLookup.ABSENT;
@@ -148,7 +181,9 @@ record StartPositions(Query query) {
       seq = start > 0 ? Math.min(start, floor - 1) : seq;
     }
     if (seq != KeyLookup.ABSENT && seq < floor) {
-      throw ExpiredRows.missedByFollower(scan.table(), seq, floor);
+      throw mayRead(position)
+          ? ExpiredRows.missedByFollower(scan.table(), seq, floor)
+          : ExpiredRows.positionIsHidden();
     }
   }
 
@@ -172,10 +207,7 @@ record StartPositions(Query query) {
 
   /** 0 if there is none. */
   private long firstNumber(Plan plan) {
-    return numberIn(firstRow(plan));
-  }
-
-  private static long numberIn(@Nullable Batch row) {
+    Batch row = run(plan);
     return row == null ? 0 : ((LongColumn) row.column(0)).values()[0];
   }
 
@@ -185,12 +217,29 @@ record StartPositions(Query query) {
     return keys != null && keys.size() == 1 ? keys : null;
   }
 
-  /** A part of a view may have rows that the view leaves out, and no refusal may tell of those. */
-  private @Nullable Batch firstRow(Plan plan) {
-    if (!mayRead(plan)) {
-      throw ExpiredRows.positionIsHidden();
+  /**
+   * No condition moves into a total. So one of the reader's own tells what it could have selected,
+   * and a view's tells only what the view's author asked, unless the reader tests its value.
+   */
+  private boolean mayRun(Plan source) {
+    if (mayRead(source)) {
+      return true;
     }
-    return run(plan);
+    Set<Long> tables = Plans.tables(source);
+    return isOneTotal(source)
+        ? Collections.disjoint(tables, probed().byTotal())
+        : Collections.disjoint(tables, probed().byColumn())
+            && !Plans.has(source, StartPositions::makesRows);
+  }
+
+  private static boolean makesRows(Plan plan) {
+    return plan instanceof Plan.Values
+        || plan instanceof Plan.Expand
+        || plan instanceof Plan.SystemScan;
+  }
+
+  private ProbedTables probed() {
+    return query.viewBounds().probed();
   }
 
   private boolean mayRead(Plan plan) {

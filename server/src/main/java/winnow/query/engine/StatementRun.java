@@ -112,7 +112,7 @@ final class StatementRun implements Batches {
   private Batches open(Query query) {
     QueryTask.footprint().keep(RUNNING_PLAN_TIMES * compiled.bytes() + arguments.sizeBytes());
     Planned planned = compiled.planned().get();
-    query.setNumberedViews(planned.numberedViews());
+    query.setViewBounds(planned.viewBounds());
     return switch (planned.explain()) {
       case NONE -> query.rows(planned.plan());
       case PLAN -> Explanation.ofPlan(query, planned.plan());

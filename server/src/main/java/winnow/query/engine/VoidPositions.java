@@ -1,7 +1,5 @@
 package winnow.query.engine;
 
-import com.google.common.primitives.Longs;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -19,14 +17,16 @@ import winnow.query.read.ExpiredRows;
  * see some again: those below the floor, of an earlier table of this name, or of a cluster that a
  * restore has replaced.
  *
- * @param views those whose replacement counts
- * @param ofTable whether what has happened to the table itself counts too. If not, the scan is of a
- *     plan without the views' own bounds.
+ * @param view the one whose replacement counts, or null for all that has happened to the table
  */
-record VoidPositions(Query query, Plan.Scan scan, Set<String> views, boolean ofTable) {
+record VoidPositions(Query query, Plan.Scan scan, @Nullable String view) {
+  boolean ofTable() {
+    return view == null;
+  }
+
   boolean mayExist() {
     return (showsWinners() && replacedAt() > 0)
-        || (ofTable && (floor() > 0 || (showsWinners() && Restoration.hasGaps(catalog()))));
+        || (ofTable() && (floor() > 0 || (showsWinners() && Restoration.hasGaps(catalog()))));
   }
 
   private long floor() {
@@ -43,7 +43,7 @@ record VoidPositions(Query query, Plan.Scan scan, Set<String> views, boolean ofT
 
   /** Null if a read may start here. From 0, or from the floor, it asks for all that is left. */
   @Nullable WinnowException refusal(long firstSeq) {
-    if (ofTable && firstSeq > 0 && firstSeq < floor()) {
+    if (ofTable() && firstSeq > 0 && firstSeq < floor()) {
       return ExpiredRows.missedByFollower(scan.table(), firstSeq, floor());
     } else if (firstSeq <= floor() || !showsWinners()) {
       return null;
@@ -58,7 +58,7 @@ record VoidPositions(Query query, Plan.Scan scan, Set<String> views, boolean ofT
       return refusal(
           firstSeq, "far above all numbers of this restored cluster", "must start again from 0");
     }
-    Restoration.Gap gap = ofTable ? Restoration.gapAround(catalog(), firstSeq) : null;
+    Restoration.Gap gap = ofTable() ? Restoration.gapAround(catalog(), firstSeq) : null;
     return gap == null
         ? null
         : refusal(
@@ -76,27 +76,30 @@ record VoidPositions(Query query, Plan.Scan scan, Set<String> views, boolean ofT
             .formatted(remedy, QueryEngine.CHECK_POSITIONS));
   }
 
-  /** It does not give the position. */
-  static WinnowException refusalOfHidden() {
+  /** It gives neither the position nor what is wrong with it. */
+  WinnowException refusalOfHidden() {
+    if (floor() > 0 || !mayExist()) {
+      return ExpiredRows.positionIsHidden();
+    }
     return new WinnowException(
         SqlState.INVALID_PARAMETER,
         "this read takes its start from rows that a view hides, and that may be from before a restore or a replacement of the table",
-        "Give the position as a number or as one subquery's value. A reader that follows nothing can SET %s = off."
+        "Give the position as a number. A reader that follows nothing can SET %s = off."
             .formatted(QueryEngine.CHECK_POSITIONS));
   }
 
-  /** When the table, or a view on the way to it, took its name or got its query. */
+  /** When the table, or the view if it reads the table, took its name or got its query. */
   private long replacedAt() {
-    long replacedAt = ofTable ? replacedAt(scan.table().id(), scan.table().name()) : 0;
-    for (String name : views) {
-      View view = catalog().views().get(name);
-      if (view != null
-          && Relations.reached(catalog(), view.sources()).contains(scan.table().id())) {
-        long changedAt = catalog().objects().past().of(view.id()).firstWatermark();
-        replacedAt = Longs.max(replacedAt, changedAt, replacedAt(view.id(), name));
-      }
+    if (view == null) {
+      return replacedAt(scan.table().id(), scan.table().name());
     }
-    return replacedAt;
+    View found = catalog().views().get(view);
+    return found != null
+            && Relations.reached(catalog(), found.sources()).contains(scan.table().id())
+        ? Math.max(
+            catalog().objects().past().of(found.id()).firstWatermark(),
+            replacedAt(found.id(), view))
+        : 0;
   }
 
   /** At a watermark before it had its name, the read has found it by another. */

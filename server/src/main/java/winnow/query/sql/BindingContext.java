@@ -11,7 +11,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
+import winnow.query.plan.Plan;
 import winnow.query.sql.rel.Leakproof;
+import winnow.query.sql.rel.ProbedTables;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
 import winnow.query.sql.rel.RowNumbers;
@@ -25,7 +27,7 @@ final class BindingContext {
   private final Parameters parameters;
   private final Set<String> named = new TreeSet<>();
   private final Set<String> numberedViews = new HashSet<>();
-  private final Set<String> boundedViews = new HashSet<>();
+  private final List<Set<String>> authors = new ArrayList<>(ViewBounds.NONE.authors());
   private final Set<String> reached = new TreeSet<>();
   private final IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents =
       new IdentityHashMap<>();
@@ -34,7 +36,6 @@ final class BindingContext {
   private final boolean forOutsider;
   private final Set<Long> outgrownViews = new HashSet<>();
   private boolean expandsViews = true;
-  private @Nullable String unboundedView;
   private boolean readsCatalog;
   private boolean viewsMayFail;
 
@@ -103,26 +104,25 @@ final class BindingContext {
 
   /** Notes a view through which a job may follow {@code _seq}, and gives the rows to use. */
   Rel numberedView(String name, Rel rows) {
-    Rel unbounded = RowNumbers.withoutConstantBounds(rows);
-    (unbounded.equals(rows) ? numberedViews : boundedViews).add(name);
-    return name.equals(unboundedView) ? unbounded : rows;
+    numberedViews.add(name);
+    return RowNumbers.withBoundsMarked(rows, mark -> markWithin(name, mark));
   }
 
-  /** The numbered views that have constant bounds of their own. */
-  Set<String> boundedViews() {
-    return Set.copyOf(boundedViews);
+  private int markWithin(String view, int innerMark) {
+    Set<String> views = new HashSet<>(authors.get(innerMark));
+    views.add(view);
+    if (!authors.contains(views)) {
+      authors.add(Set.copyOf(views));
+    }
+    return authors.indexOf(views);
   }
 
-  /** For binding the statement again, as if this view had no bounds of its own. */
-  BindingContext withoutBoundsOf(String view) {
-    BindingContext again =
-        new BindingContext(schemas, new ArrayList<>(parameters.types()), forOutsider);
-    again.unboundedView = view;
-    return again;
-  }
-
-  Set<String> numberedViews() {
-    return Set.copyOf(numberedViews);
+  ViewBounds viewBounds(Rel statement, Plan marked) {
+    return new ViewBounds(
+        Set.copyOf(numberedViews),
+        List.copyOf(authors),
+        authors.size() > 1 ? marked : null,
+        forOutsider ? ProbedTables.of(statement) : ProbedTables.NONE);
   }
 
   boolean viewsMayFail() {

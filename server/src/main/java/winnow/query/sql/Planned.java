@@ -18,7 +18,7 @@ import winnow.query.plan.Plan;
  *     their places
  * @param relations the tables and views that its user must have the right to read
  * @param reached those, and all that its views read
- * @param numberedViews the views among those through which a job may follow {@code _seq}
+ * @param viewBounds who wrote its bounds on {@code _seq}
  * @param viewsMayFail whether an error could come from a view's own expression
  */
 public record Planned(
@@ -31,5 +31,5 @@ public record Planned(
     Explain explain,
     Set<String> relations,
     Set<String> reached,
-    NumberedViews numberedViews,
+    ViewBounds viewBounds,
     boolean viewsMayFail) {}

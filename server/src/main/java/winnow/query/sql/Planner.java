@@ -15,6 +15,7 @@ import winnow.query.plan.Plan;
 import winnow.query.sql.rel.Lowering;
 import winnow.query.sql.rel.PushDown;
 import winnow.query.sql.rel.Rel;
+import winnow.query.sql.rel.RowNumbers;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Term;
@@ -72,7 +73,10 @@ public final class Planner {
       bound = new QueryBinder(statement).bind(query, Scope.EMPTY);
     }
     List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
-    Plan plan = lower(bound, statement);
+    Rel rel = PushDown.rewrite(bound.rel(), outputs, statement.variables(), schemas.tableRows());
+    Plan marked = new Lowering(statement.variables()).plan(rel, outputs);
+    ViewBounds viewBounds = statement.viewBounds(bound.rel(), marked);
+    Plan plan = viewBounds.marked() == null ? marked : RowNumbers.withoutMarks(marked);
     Typing.checkArrays(plan, statement.readsCatalog());
     Tables.requireReadable(plan, schemas.catalog().names());
     List<Field> fields = new ArrayList<>();
@@ -91,25 +95,8 @@ public final class Planner {
         // The counts and keys of a run tell of rows that a view leaves out.
         statement.relations(explain == Explain.ANALYZE),
         statement.relations(true),
-        numberedViews(query, statement),
+        viewBounds,
         statement.viewsMayFail());
-  }
-
-  private static Plan lower(Bound bound, BindingContext statement) {
-    List<Expr> outputs = Expr.map(bound.outputs(), Typing::typed);
-    Rel rel =
-        PushDown.rewrite(
-            bound.rel(), outputs, statement.variables(), statement.schemas().tableRows());
-    return new Lowering(statement.variables()).plan(rel, outputs);
-  }
-
-  private static NumberedViews numberedViews(QuerySyntax query, BindingContext statement) {
-    Map<String, Plan> bounded = new HashMap<>();
-    for (String view : statement.boundedViews()) {
-      BindingContext again = statement.withoutBoundsOf(view);
-      bounded.put(view, lower(new QueryBinder(again).bind(query, Scope.EMPTY), again));
-    }
-    return new NumberedViews(statement.numberedViews(), Map.copyOf(bounded));
   }
 
   /** PostgreSQL reads a select list before its WHERE clause, so that is left out. */

@@ -60,6 +60,15 @@ public record RowFloor(
     return 0;
   }
 
+  /** Without the committed moves that came after a watermark, while that still shows their rows. */
+  public RowFloor seenAt(long watermark) {
+    List<Step> seen = new ArrayList<>(steps);
+    seen.removeIf(
+        step ->
+            step.since > watermark && step.since != TableLifetime.UNNUMBERED && step.seq > freed);
+    return new RowFloor(List.copyOf(seen), expired, freed, freedTimes);
+  }
+
   /** For a read that needs rows below {@link #freed}. */
   public WinnowException refusal(long watermark) {
     return new WinnowException(

@@ -3,17 +3,13 @@ package winnow.query.sql.rel;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
-import winnow.base.row.Kind;
-import winnow.base.row.Type;
-import winnow.query.exec.Typing;
+import java.util.function.IntUnaryOperator;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 
-/** Tells whether a job may follow {@code _seq} through a view. */
+/** Tells whether a job may follow {@code _seq} through a view, and marks the view's own bounds. */
 public final class RowNumbers {
   private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=");
-
-  private static final Expr BELOW_ALL = Expr.Literal.of(-1, Type.INT8);
 
   private RowNumbers() {}
 
@@ -24,41 +20,48 @@ public final class RowNumbers {
   }
 
   /**
-   * The same query, with -1 for each constant that a row's number is compared with. It has other
-   * rows, so it must not run for a reader from whom the view hides some.
+   * The same query, with a mark on each comparison of a row's number with a constant. Marks change
+   * no value.
+   *
+   * @param next gives the new mark for a comparison's present one
    */
-  public static Rel withoutConstantBounds(Rel rel) {
+  public static Rel withBoundsMarked(Rel rel, IntUnaryOperator next) {
     BitSet numbers = new BitSet();
     collect(rel, numbers);
-    return withoutConstantBounds(rel, numbers);
+    return rel.mapAllExprs(expr -> withBoundsMarked(expr, numbers, next));
   }
 
-  private static Rel withoutConstantBounds(Rel rel, BitSet numbers) {
-    return rel.map(
-        input -> withoutConstantBounds(input, numbers),
-        expr -> withoutConstantBounds(expr, numbers));
+  /** 0 if it has none. */
+  public static int markOf(Expr expr) {
+    return expr instanceof Expr.Call call ? Math.max(0, -call.identity()) : 0;
   }
 
-  private static Expr withoutConstantBounds(Expr expr, BitSet numbers) {
-    if (expr instanceof Expr.Call call
-        && COMPARISONS.contains(call.function())
-        && Exprs.reads(call).intersects(numbers)
-        && call.arguments().stream().anyMatch(RowNumbers::isConstantNumber)) {
-      return Typing.call(
-          call.function(),
-          call.arguments().stream()
-              .map(side -> isConstantNumber(side) ? BELOW_ALL : side)
-              .toList());
-    }
-    return expr.mapOperands(operand -> withoutConstantBounds(operand, numbers));
+  /** The plan that runs must equal one of the same query that is written without views. */
+  public static Plan withoutMarks(Plan plan) {
+    return plan.map(RowNumbers::withoutMarks, RowNumbers::withoutMarks);
   }
 
-  private static boolean isConstantNumber(Expr value) {
-    Kind kind = value.type().kind();
-    return (kind.isInteger() || kind.isFloat() || kind == Kind.NUMERIC)
-        && (value instanceof Expr.Literal
-            || (!value.operands().isEmpty()
-                && value.operands().stream().allMatch(RowNumbers::isConstantNumber)));
+  private static Expr withoutMarks(Expr expr) {
+    Expr plain = expr instanceof Expr.Call call && markOf(call) > 0 ? call.withIdentity(0) : expr;
+    return plain.mapOperands(RowNumbers::withoutMarks);
+  }
+
+  private static Expr withBoundsMarked(Expr expr, BitSet numbers, IntUnaryOperator next) {
+    Expr within = expr.mapOperands(operand -> withBoundsMarked(operand, numbers, next));
+    return within instanceof Expr.Call call
+            && COMPARISONS.contains(call.function())
+            && Exprs.readsAny(call, numbers)
+            && call.arguments().stream().anyMatch(RowNumbers::isConstant)
+        ? call.withIdentity(-next.applyAsInt(markOf(call)))
+        : within;
+  }
+
+  /** A setting comes from the reader. */
+  private static boolean isConstant(Expr value) {
+    return value instanceof Expr.Literal
+        || (!value.operands().isEmpty()
+            && !Exprs.isCall(value, "current_setting")
+            && value.operands().stream().allMatch(RowNumbers::isConstant));
   }
 
   private static boolean looksUpAPosition(Rel rel, BitSet numbers) {
@@ -73,12 +76,16 @@ public final class RowNumbers {
     if (rel instanceof Rel.Scan scan && scan.columns().contains(Plan.Scan.SEQ)) {
       numbers.or(Exprs.reads(scan.variables().get(scan.columns().indexOf(Plan.Scan.SEQ))));
     }
-    List<Rel> inputs = rel.inputs();
-    inputs.forEach(input -> collect(input, numbers));
+    rel.inputs().forEach(input -> collect(input, numbers));
     if (Exprs.reads(rel.exprs()).intersects(numbers)) {
-      BitSet made = rel.yielded();
-      inputs.forEach(input -> made.andNot(input.yielded()));
-      numbers.or(made);
+      numbers.or(madeBy(rel));
     }
+  }
+
+  /** The variables that an operator yields, and none of its inputs does. */
+  static BitSet madeBy(Rel rel) {
+    BitSet made = rel.yielded();
+    rel.inputs().forEach(input -> made.andNot(input.yielded()));
+    return made;
   }
 }

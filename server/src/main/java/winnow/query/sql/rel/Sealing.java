@@ -33,7 +33,7 @@ public final class Sealing {
         : rel.inputs().stream().anyMatch(Sealing::failsOnHiddenRows);
   }
 
-  private static boolean dropsRows(Rel rel) {
+  static boolean dropsRows(Rel rel) {
     return rel instanceof Rel.Filter
         || rel instanceof Rel.Join
         || rel instanceof Rel.Limit
