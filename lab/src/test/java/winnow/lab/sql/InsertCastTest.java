@@ -86,6 +86,7 @@ class InsertCastTest {
       timestamp     | timestamptz '2026-11-01 05:30Z'      | timestamptz '2026-11-01 08:30Z'
       timestamp     | '2026-01-01 10:00:00.0000001'        | '2026-01-01 10:00:00.000001'
       timestamptz   | timestamp '2026-03-08 02:30'         | date '2026-03-08'
+      timestamptz   | timestamp '2026-11-01 01:30'         | timestamp '2026-11-01 02:30:00.5'
       varchar(2)    | concat('ab', ' ')                    | 12
       """)
   void aKeyIsNeverStoredInPart(String type, String lossy, String exact) throws SQLException {

@@ -46,6 +46,7 @@ public final class CopyReader implements Batches {
   private int start;
   private int end;
   private boolean last;
+  private boolean checksHeaders;
 
   /** The buffers that other threads have been given to read, oldest first. */
   private final Deque<byte[]> lent = new ArrayDeque<>();
@@ -61,6 +62,14 @@ public final class CopyReader implements Batches {
     waiting = memory.waiting();
     usualBuffer = waiting.claim(UNCOUNTED_BYTES);
     longRow = memory.statements().claim(UNCOUNTED_ROW_BYTES);
+  }
+
+  /**
+   * Has it refuse a header that disagrees with the columns' places, which PostgreSQL passes over.
+   */
+  public CopyReader checkingHeaders() {
+    checksHeaders = true;
+    return this;
   }
 
   @Override
@@ -176,13 +185,35 @@ public final class CopyReader implements Batches {
           scanner,
           target,
           lines.line(),
-          options.quoting() == CopyOptions.Quoting.ANYWHERE ? null : header);
+          checksHeaders || options.quoting() != CopyOptions.Quoting.ANYWHERE ? header : null);
     }
     if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {
       String message = "the header line names " + names + ", expected " + target.names();
       throw target.locate(new WinnowException(SqlState.BAD_FILE, message), 1, null);
     }
-    return lines;
+    if (!checksHeaders) {
+      return lines;
+    }
+    requireOwnPlaces(names);
+    return new LineSplitter(options, scanner, target, lines.line(), header);
+  }
+
+  private void requireOwnPlaces(List<String> names) {
+    for (int place = 0; place < names.size(); place++) {
+      int own = target.names().indexOf(columnFor(target.table(), names.get(place)));
+      if (own >= 0 && own != place) {
+        throw target.locate(
+            new WinnowException(
+                SqlState.BAD_FILE,
+                "the header names "
+                    + names
+                    + ", but the values would go by position into "
+                    + target.names(),
+                "Leave the option header out to go by the names, or send the rows alone with header=false."),
+            1,
+            null);
+      }
+    }
   }
 
   private void requirePlainNames(List<String> names, Table table) {

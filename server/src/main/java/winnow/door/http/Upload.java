@@ -66,7 +66,8 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         options.putIfAbsent("header", List.of("names"));
         options.putIfAbsent("delimiter", List.of(type.equals("text/csv") ? "," : "\t"));
         CopyOptions checked = CopyOptions.of(options);
-        yield new CopyReader(exchange.body(), mapping.applyTo(target), checked, zone, memory);
+        yield new CopyReader(exchange.body(), mapping.applyTo(target), checked, zone, memory)
+            .checkingHeaders();
       }
       default ->
           throw new WinnowException(

@@ -1,5 +1,8 @@
 package winnow.door.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Maps;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -35,7 +38,12 @@ record Url(String route, Map<String, List<String>> parameters) {
       throw Exchange.badRequest("the request is malformed, or its headers are too long");
     }
     try {
-      QueryStringDecoder url = new QueryStringDecoder(request.uri());
+      // Netty gives a character for each byte, and curl sends a query's bytes without escapes.
+      String text = new String(request.uri().getBytes(ISO_8859_1), UTF_8);
+      if (QueryStringDecoder.decodeComponent(text).contains(UTF_8.newDecoder().replacement())) {
+        throw Exchange.badRequest("the URL is not in UTF-8");
+      }
+      QueryStringDecoder url = new QueryStringDecoder(text);
       return new Url(request.method() + " " + url.path(), url.parameters());
     } catch (IllegalArgumentException malformed) {
       throw Exchange.badRequest("the URL is malformed");

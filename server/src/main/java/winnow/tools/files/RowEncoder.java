@@ -151,10 +151,15 @@ final class RowEncoder {
     }
     return switch (type.kind()) {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> Dates.isPlain(value, type.kind(), reading);
+      case BYTEA -> isHexadecimal(value) || value.chars().noneMatch(c -> c == '\\');
       default ->
           !type.kind().isNumber()
               || (numbers.isPlain(value, type, isNumber) && source.spellings().accepts(value));
     };
+  }
+
+  private static boolean isHexadecimal(CharSequence bytea) {
+    return bytea.length() > 1 && bytea.charAt(0) == '\\' && bytea.charAt(1) == 'x';
   }
 
   private static boolean isVisible(char c) {
@@ -186,8 +191,7 @@ final class RowEncoder {
     boolean text = field.type().kind().isText();
     Kind kind = field.type().kind();
     // Bytes that are not given in hexadecimal are the text's own, blanks included.
-    boolean asItIs =
-        text || (kind == Kind.BYTEA && cell != null && !cell.strip().startsWith("\\x"));
+    boolean asItIs = text || (kind == Kind.BYTEA && cell != null && !isHexadecimal(cell.strip()));
     if (cell == null || (!asItIs && cell.isBlank())) {
       out.put(NULL);
       return;
@@ -196,7 +200,9 @@ final class RowEncoder {
       Numbers.requireExact(cell, given, field.type());
     }
     String value = asItIs ? cell : cell.strip();
-    if (kind.isTime()) {
+    if (kind == Kind.BYTEA && asItIs) {
+      value = value.replace("\\", "\\\\");
+    } else if (kind.isTime()) {
       value = Dates.clean(value, kind, reading);
     } else if (kind.isNumber()) {
       value = numbers.clean(value, given, field.type(), source.key());

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -87,6 +90,38 @@ class HttpTest {
     assertThat(node.rows()).isEmpty();
     assertThat(post("/tables/deals/rows?header=false", "id,buyer,seller\n", TYPE, "text/csv"))
         .startsWith("200");
+  }
+
+  @Test
+  void noOptionHidesAHeaderThatDisagrees() throws Exception {
+    post("/query", "CREATE TABLE deals (id text PRIMARY KEY, buyer text)");
+    String url = "/tables/deals/rows?";
+    for (String option :
+        List.of("header=true", "header=match", "quoting=backslash", "quoting=postgres")) {
+      assertThat(post(url + option, "id,buyer\nT1,ann\nbuyer,id\nann,T2\n", TYPE, "text/csv"))
+          .contains("header of another file", "line 3");
+    }
+    assertThat(post(url + "header=true", "Buyer,ref\nann,T1\n", TYPE, "text/csv"))
+        .startsWith("400")
+        .contains("by position", "line 1");
+    assertThat(node.rows()).isEmpty();
+    assertThat(post(url + "header=true", "Ref,Buyer\nT1,ann\n", TYPE, "text/csv"))
+        .startsWith("200");
+  }
+
+  @Test
+  void aUrlIsUtf8WithOrWithoutEscapes() throws Exception {
+    post("/query", "CREATE TABLE u (city text PRIMARY KEY)");
+    String url = "/tables/u/rows?where=city=";
+    String row = "{\"city\":\"Zürich\"}";
+    assertThat(post(url + "Z%FCrich", row, TYPE, JSON_LINES)).startsWith("400").contains("UTF-8");
+    for (String city : List.of("Z%C3%BCrich", "Zürich")) {
+      EmbeddedChannel decoder = new EmbeddedChannel(new HttpRequestDecoder());
+      decoder.writeInbound(
+          Unpooled.copiedBuffer("POST " + url + city + " HTTP/1.1\r\n\r\n", UTF_8));
+      assertThat(Url.of(decoder.readInbound()).mappingOptions())
+          .containsEntry("where", "city=Zürich");
+    }
   }
 
   @Test

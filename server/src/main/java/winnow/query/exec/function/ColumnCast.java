@@ -37,7 +37,9 @@ public final class ColumnCast {
   public ColumnCast(Type source, Type target, boolean key, ZoneId zone) {
     Kind from = source.kind();
     Kind to = target.kind();
-    boolean throughText = from.isText() || to.isText();
+    // A local time that the clocks show twice would come back, but the exact reader refuses it.
+    boolean gainsZone = key && from == Kind.TIMESTAMP && to == Kind.TIMESTAMPTZ;
+    boolean throughText = from.isText() || to.isText() || gainsZone;
     if (!throughText && Coercions.preferred(from) != Coercions.preferred(to)) {
       throw new WinnowException(
           SqlState.DATATYPE_MISMATCH,
