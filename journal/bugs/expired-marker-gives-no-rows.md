@@ -6,7 +6,7 @@
 
 **Cause.** A position was looked at only if the followed table had a floor.
 
-**Fix.** It is also looked at if it is a row's number from a table with a floor.
+**Fix.** It is also looked at if it is a row's number or arrival time from a table with a floor.
 
 **Test.** `FollowingJobsTest.aPositionThatIsAnExpiredRow…`.
 

@@ -147,6 +147,8 @@ class FollowingJobsTest {
       execute(admin, "ALTER TABLE closes EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
 
       refused("72000", job, "TABLE v");
+      String closed = "(SELECT arrival_time(_seq) FROM closes WHERE day = 1)";
+      refused("72000", job, "SELECT id FROM t WHERE arrival_time(_seq) >= " + closed);
       refused("72000", member, "TABLE v");
       refused("72000", member, "SELECT day, count(*) FROM joined WHERE id > 0 GROUP BY 1");
       assertThat(rows(member, "TABLE unclosed")).isEmpty();

@@ -91,11 +91,14 @@ record StartPositions(Query query, boolean takesTimes) {
     Plan source = bound.source();
     Expr time = bound.position();
     if (source != null) {
-      Batch row =
-          (isOneTotal(source) || namesOneRow(source)) && mayRun(source)
-              ? run(new Plan.Project(source, List.of(time)))
-              : null;
-      if (row == null) {
+      if (!(isOneTotal(source) || namesOneRow(source)) || !mayRun(source)) {
+        return 0;
+      }
+      Batch row = run(new Plan.Project(source, List.of(time)));
+      if (row == null || row.column(0).isNull(0)) {
+        Plans.scans(source)
+            .filter(scan -> onlyKey(scan) != null)
+            .forEach(scan -> requirePositionKept(source, scan));
         return 0;
       }
       time = Expr.Literal.of(row.column(0), 0, time.type());
