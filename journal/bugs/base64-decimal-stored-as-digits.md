@@ -13,3 +13,6 @@
 **Not chosen.** Refusing every such value would stop ordinary files at their first `"1500"`.
 
 **Cost.** A lone `"1500"` needs the option. Other values vouch for a sender, so if a topic changes from digits to Base64, its very first new value is misread if it is all digits. At most one in 1,000 is.
+
+**Why that stays open.** `"12.5"` and then `"2093"` are two amounts of a sender that drops trailing zeros, or one each of that sender and of Kafka Connect. The bytes are the same, and the first kind of file must load.
+`MessageFormatsTest.base64IsNotTakenForDigits…` shows it.

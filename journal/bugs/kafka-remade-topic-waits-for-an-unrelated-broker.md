@@ -13,7 +13,11 @@ Finding a start and going back use the same rule. A broker applies what it has f
 
 **Cost.** Up to 40 s for each silent broker, and three more requests.
 
-**Still open.** The controller answers only an account that may describe the cluster, and not at all with ZooKeeper. Those subscriptions still wait for every broker.
-Remembering which brokers have shown the known id would help them where one of those answers. That was not tried.
+**Second fix.** The controller answers only an account that may describe the cluster, and not at all with ZooKeeper. So the ledger keeps which of the topic's leaders have shown its id (`InformedBrokers`).
+A broker's view never goes back, so another id from one of them is a later topic's.
 
-**Test.** `OffsetAccountingTest.aRemadeTopicIsReadWhileAnUnrelatedBrokerIsUnreachable`: first without that right, as a known bug, and then with it.
+**Still open.** If none of those answers either, the subscription waits for every broker. Say that broker 2 has shown id K and is now silent, and broker 1 shows X. Either X replaced K, and must be read.
+Or K replaced X while broker 1 was cut off from the controller, and X's messages are from before the subscription. The answers are the same. Asking every broker for the first id would narrow this further,
+but a silent one would then hold up CREATE SUBSCRIPTION.
+
+**Test.** `OffsetAccountingTest.aRemadeTopicIsReadWhileAnUnrelatedBrokerIsUnreachable`: with such a broker, without one as a known bug, and then with the right to ask the controller.

@@ -243,10 +243,21 @@ class OffsetAccountingTest {
       KafkaRaftServer second =
           own.startSecond(
               folder, "127.0.0.1:" + (port + 3), unreachable, "127.0.0.1:" + (port + 2));
-      try {
+      try (PortForward toSecond = new PortForward(port + 4, port + 3)) {
         await(() -> own.admin().describeCluster().nodes().get().size(), 2);
+        // Only the broker that is about to go has shown this topic's first id.
+        createOn(own, 2, "unseen");
+        subscribe("unseen", own.plain, "unseen", "start_offset 0, enabled false");
+        own.deleteTopic("unseen");
+        createOn(own, 1, "unseen");
+        toSecond.cut();
+
         execute(db, "ALTER SUBSCRIPTION anew ENABLE");
-        String read = "SELECT id FROM anew";
+        assertThat(idsUpTo("anew", 1)).isEqualTo("1");
+        assertThat(rows(db, "SELECT kafka_partition FROM anew_rejected")).containsExactly("-1");
+
+        execute(db, "ALTER SUBSCRIPTION unseen ENABLE");
+        String read = "SELECT id FROM unseen";
         String waiting =
             "SELECT name FROM sys.subscriptions WHERE this_node LIKE '%" + unreachable + "%'";
         await(() -> rows(db, read).isEmpty() && rows(db, waiting).isEmpty(), false);
@@ -256,12 +267,24 @@ class OffsetAccountingTest {
             () -> assertThat(rows(db, read)).as("rows of the new topic").containsExactly("1"));
 
         own.admin().deleteAcls(List.of(denied.toFilter())).all().get();
-        assertThat(idsUpTo("anew", 1)).isEqualTo("1");
-        assertThat(rows(db, "SELECT kafka_partition FROM anew_rejected")).containsExactly("-1");
+        assertThat(idsUpTo("unseen", 1)).isEqualTo("1");
+        assertThat(rows(db, "SELECT kafka_partition FROM unseen_rejected")).containsExactly("-1");
       } finally {
         second.shutdown();
         second.awaitShutdown();
       }
+    }
+  }
+
+  /** Makes a topic with one message. */
+  private static void createOn(Broker kafka, int leader, String topic) throws Exception {
+    kafka
+        .admin()
+        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(leader)))))
+        .all()
+        .get();
+    try (var producer = kafka.producer(Map.of())) {
+      producer.send(new ProducerRecord<>(topic, json(1))).get();
     }
   }
 

@@ -15,6 +15,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -109,6 +110,15 @@ record KafkaTopic(
       }
     }
     throw silence;
+  }
+
+  /** Whether the broker answers, and now has this id for the name. */
+  boolean isShownBy(BrokerLink link, Node broker) {
+    try {
+      return askOne(link, broker, name).id.equals(id);
+    } catch (IOException | RetriableException silent) {
+      return false;
+    }
   }
 
   private KafkaTopic laterOf(KafkaTopic other) throws IOException {

@@ -178,10 +178,18 @@ final class Subscriber {
       KafkaTopic topic = KafkaTopic.describe(link, subscription, List.of());
       Catalog catalog = WinnowException.await(sessions.ledger().read()).catalog();
       TopicStart known = TopicStart.of(catalog, subscription);
-      if (known != null && topic.partitions() > 0 && known.isReplacedBy(topic)) {
+      InformedBrokers informed = InformedBrokers.of(catalog, subscription);
+      if (known != null
+          && topic.partitions() > 0
+          && known.isReplacedBy(topic)
+          && !informed.confirmAsLater(link, topic, known.topicId())) {
         topic = topic.newest(link);
       }
       TopicStart start = findStart(link, topic, catalog, store);
+      if (informed.among(topic, start.topicId()).isEmpty()) {
+        WinnowException.await(
+            sessions.ledger().propose(InformedBrokers.now(link, topic).store(subscription)));
+      }
       budget.close();
       try (GroupOffsets group = new GroupOffsets(withPassword, topic, start)) {
         long startMillis = Objects.requireNonNullElse(subscription.startPoint().timeMillis(), 0L);

@@ -146,6 +146,7 @@ public final class Subscribers {
     }
     if (ledger.leads()) {
       forgetDropped(TopicStart.PREFIX, state.catalog());
+      forgetDropped(InformedBrokers.PREFIX, state.catalog());
       forgetDropped(RejectedRetry.PREFIX, state.catalog());
       for (Duty duty : Duty.values()) {
         forgetDropped(duty.prefix, state.catalog());

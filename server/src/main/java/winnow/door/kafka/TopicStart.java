@@ -48,7 +48,8 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
   static Subscription addTo(Subscription subscription, BrokerLink link, KafkaTopic topic)
       throws IOException {
     List<Position> positions = positions(link, topic, subscription.startPoint());
-    return subscription
+    return InformedBrokers.now(link, topic)
+        .addTo(subscription)
         .with(OPTION, at(topic, positions).text())
         .with(
             EPOCHS_OPTION,

@@ -45,7 +45,7 @@ record Input(
         partitions.stream()
             .filter(folder -> table == null || folder.certain() || folder.column(table) >= 0)
             .toList();
-    Records records = TextFile.records(content, reading, table);
+    Records records = TextFile.records(content, !content.equals(name), reading, table);
     try {
       return used.isEmpty() ? records : new PartitionedRecords(records, used, reading, table);
     } catch (IOException | RuntimeException failure) {

@@ -74,6 +74,12 @@ final class TextFile {
 
   /** Opens a regular file of any format. {@code table} is null if it does not exist yet. */
   static Records records(Path file, Reading reading, @Nullable Table table) throws IOException {
+    return records(file, false, reading, table);
+  }
+
+  /** {@code piped} says that the file is a copy of what came through a pipe. */
+  static Records records(Path file, boolean piped, Reading reading, @Nullable Table table)
+      throws IOException {
     CountingInputStream counted = new CountingInputStream(Files.newInputStream(file));
     try {
       InputStream bytes = new BufferedInputStream(counted, BUFFER_BYTES);
@@ -113,15 +119,18 @@ final class TextFile {
         return fixRecords(file, counted, bytes, reading, table);
       }
       return textRecords(
-          new TextFile(file, counted, utf8(bytes, magic, reading.encoding)), reading, table);
+          new TextFile(file, counted, utf8(bytes, magic, reading.encoding)),
+          piped && !packed,
+          reading,
+          table);
     } catch (IOException | RuntimeException failure) {
       counted.close();
       throw failure;
     }
   }
 
-  private static Records textRecords(TextFile whole, Reading reading, @Nullable Table table)
-      throws IOException {
+  private static Records textRecords(
+      TextFile whole, boolean mayBeCut, Reading reading, @Nullable Table table) throws IOException {
     String first = new String(whole.beginning, UTF_8).stripLeading();
     if (first.isEmpty()) {
       throw Problems.of("it is empty", "The export that made it may have failed.");
@@ -133,8 +142,14 @@ final class TextFile {
     if (json && ONE_JSON_ARRAY.matcher(first).lookingAt()) {
       return whole.json(reading.footerLines(), reading, table);
     }
+    boolean endInDoubt = mayBeCut && !json && reading.skipFooter == null && !reading.allRows;
     TextFile text =
-        new TextFile(whole.file, whole.counted, Footer.without(reading.footerLines(), whole.text));
+        new TextFile(
+            whole.file,
+            whole.counted,
+            endInDoubt
+                ? new EndedLines(whole.text)
+                : Footer.without(reading.footerLines(), whole.text));
     return json
         ? text.json(0, reading, table)
         : MappedRecords.of(

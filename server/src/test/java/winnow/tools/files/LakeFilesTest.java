@@ -177,6 +177,24 @@ class LakeFilesTest {
         .hasMessageContaining("Corrupt GZIP trailer");
   }
 
+  @Test
+  void aPipeThatEndsInsideALineIsInDoubt() throws Exception {
+    String cut = "id,month\n1,11\n2,12\n3,1";
+    assertThatThrownBy(() -> DryRuns.summary(TRADES, "", pipeOf(write("cut", cut))))
+        .hasMessageContaining("may have been cut");
+    assertThat(DryRuns.rows(TRADES, "--skip-footer=0", pipeOf(write("meant", cut)))).hasSize(3);
+    assertThat(DryRuns.rows(TRADES, "", pipeOf(write("whole", cut + "\n")))).hasSize(3);
+    assertThat(DryRuns.rows(TRADES, "", pipeOf(write("json", "{\"id\":1}")))).hasSize(1);
+    assertThat(DryRuns.rows(TRADES, "", write("file", cut))).hasSize(3);
+  }
+
+  @Test
+  void aTimeOfDayIsSpelledAsInAvro() throws Exception {
+    Path file =
+        parquet("other=1", "int32 venue (TIME_MILLIS)", row -> row.add("venue", 52_200_000));
+    assertThat(DryRuns.rows(TRADES, "", file)).containsExactly("1|14:30:00");
+  }
+
   private static Path pipeOf(Path file) throws IOException, InterruptedException {
     Path pipe = Path.of(file + ".pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
