@@ -165,7 +165,7 @@ public final class Subscribers {
         Subscriber own = running.get(Job.of(subscription, catalog, duty));
         Set<Integer> listed = duty.stalled(subscription, catalog);
         boolean stalled = own != null && own.needsStandIn(listed.contains(self));
-        if (stalled) {
+        if (own != null && stalled) {
           own.attend(
               duty.nodes(subscription, state).stream()
                   .anyMatch(node -> node != self && !listed.contains(node)));
