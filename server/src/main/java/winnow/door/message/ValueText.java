@@ -3,8 +3,6 @@ package winnow.door.message;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
@@ -48,10 +46,6 @@ public final class ValueText {
 
   public static void date(long epochDay, ByteSink out) {
     era(day(epochDay, out), out);
-  }
-
-  public static String timeOfDay(LocalTime time) {
-    return DateTimeFormatter.ISO_LOCAL_TIME.format(time);
   }
 
   /** A time since 1970, which is in UTC or else in no zone. */

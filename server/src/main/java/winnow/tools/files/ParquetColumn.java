@@ -11,7 +11,6 @@ import dev.hardwood.schema.SchemaNode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -142,7 +141,6 @@ final class ParquetColumn {
     switch (legacyTime ? group.getTimestamp(place) : group.getValue(place)) {
       case byte[] bytes -> out.putText("\\x" + HexFormat.of().formatHex(bytes));
       case LocalDate day -> ValueText.date(calendar.date(day).toEpochDay(), out);
-      case LocalTime time -> out.putText(ValueText.timeOfDay(time));
       case LocalDateTime time -> writeTime(time, false, out);
       case Instant time -> writeTime(calendar.time(time, legacyTime), true, out);
       case PqInterval(long months, long days, long millis) ->

@@ -188,13 +188,6 @@ class LakeFilesTest {
     assertThat(DryRuns.rows(TRADES, "", write("file", cut))).hasSize(3);
   }
 
-  @Test
-  void aTimeOfDayIsSpelledAsInAvro() throws Exception {
-    Path file =
-        parquet("other=1", "int32 venue (TIME_MILLIS)", row -> row.add("venue", 52_200_000));
-    assertThat(DryRuns.rows(TRADES, "", file)).containsExactly("1|14:30:00");
-  }
-
   private static Path pipeOf(Path file) throws IOException, InterruptedException {
     Path pipe = Path.of(file + ".pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
