@@ -9,7 +9,7 @@ With the last link cut too, another node stored it after 4 s.
 
 Its write waits without end, while the heartbeats of Kafka's client keep its partitions. `RETRY REJECTED`, and a node that reached no broker, kept their places in the same way.
 
-**Fix.** A node that gets nowhere for 8 s (`Progress`) lists itself in a catalog property, and no longer counts towards `consumers` (`Duty`). It goes on trying, so nothing has to decide when it may come back,
+**Fix.** A node that gets nowhere for 8 s (`ConsumerProgress`) lists itself in a catalog property, and no longer counts towards `consumers` (`Duty`). It goes on trying, so nothing has to decide when it may come back,
 or what happens if all fail. If it hangs while another chosen node is not listed, a second thread takes it out of Kafka's group. It counts failures, so the existing alert fires.
 No format changes: 0.6.0 ignores the property, and so does not stand in.
 

@@ -50,7 +50,7 @@ final class RejectedRetry {
   private final Session writer;
   private final MessageRows rows;
   private final KafkaBudget budget;
-  private final Progress progress;
+  private final ConsumerProgress progress;
   private final long ownSeq;
 
   /** Each message in hand, with the key of its rejected row. */
@@ -64,7 +64,7 @@ final class RejectedRetry {
       Session writer,
       MessageRows rows,
       KafkaBudget budget,
-      Progress progress) {
+      ConsumerProgress progress) {
     this.sessions = sessions;
     this.subscription = subscription;
     this.writer = writer;

@@ -48,7 +48,7 @@ final class Subscriber {
   private final Counter leftOut;
   private final Counter failures;
   private final AtomicLong lag = new AtomicLong();
-  private final Progress progress;
+  private final ConsumerProgress progress;
   private volatile @Nullable GroupOffsets membership;
   private volatile boolean replaceable;
   private long alarmedMillis;
@@ -67,7 +67,7 @@ final class Subscriber {
     this.subscription = subscription;
     this.keys = keys;
     this.budget = budget;
-    progress = new Progress(host::nowMillis);
+    progress = new ConsumerProgress(host::nowMillis);
     alarmedMillis = host.nowMillis();
     stored = counter("winnow.kafka.rows");
     rejected = counter("winnow.kafka.rejected");
@@ -115,7 +115,8 @@ final class Subscriber {
    */
   void attend(boolean othersWork) {
     replaceable = othersWork;
-    if (progress.isStalled() && host.nowMillis() - alarmedMillis > Progress.PATIENCE_MILLIS) {
+    if (progress.isStalled()
+        && host.nowMillis() - alarmedMillis > ConsumerProgress.PATIENCE_MILLIS) {
       alarmedMillis = host.nowMillis();
       failures.increment();
       LOG.warn("The consumer of {} is {}", subscription, status());

@@ -3,7 +3,7 @@ package winnow.door.kafka;
 import java.util.function.LongSupplier;
 
 /** Tells whether a {@link Subscriber} gets anywhere. Only who does the work depends on that. */
-final class Progress {
+final class ConsumerProgress {
   static final long PATIENCE_MILLIS = 8_000;
 
   /** Longer than any pause between tries, so that a stand-in stays while each try fails. */
@@ -16,7 +16,7 @@ final class Progress {
   private boolean troubled;
   private boolean untimed;
 
-  Progress(LongSupplier clock) {
+  ConsumerProgress(LongSupplier clock) {
     this.clock = clock;
     stepMillis = clock.getAsLong();
     soundMillis = stepMillis;
