@@ -29,6 +29,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Replica;
+import winnow.cluster.raft.membership.FormerAddresses;
 import winnow.cluster.raft.membership.KnownSeeds;
 import winnow.cluster.raft.membership.MemberAdmission;
 import winnow.cluster.raft.membership.NodeIdentity;
@@ -223,7 +224,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private void resume(NodePaths paths, List<String> seeds) {
     long identity = papers.identity();
     WinnowException.await(Tenancy.requireOwnAddress(host, roster));
-    remember(seeds);
+    KnownSeeds knownSeeds = remember(seeds);
     Optional<Predecessor> predecessor = WinnowException.await(core.voter().findPredecessor(place));
     core.voter().expect(seeds);
     core.start(false);
@@ -235,9 +236,12 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     core.history().require(papers.tip());
     persist(this::read);
     requireMembership(identity);
+    FormerAddresses.tell(roster, state());
+    warnIfUnsaved(knownSeeds::save);
     if (hasMoved()) {
       Member last = requireNonNull(roster.cluster().member(self()));
       WinnowException.await(Tenancy.requireVacant(host, last, last.place().link(), place.link()));
+      persist(() -> propose(FormerAddresses.leaving(state(), last)));
       persist(() -> propose(new MemberCommand.Move(self(), place.orInZoneOf(last.place()))));
     }
     SupersededFolder.supersedeOthers(paths, identity);
@@ -265,10 +269,12 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
   }
 
-  private void remember(List<String> seeds) {
+  private KnownSeeds remember(List<String> seeds) {
     KnownSeeds known = new KnownSeeds(host.disk(), roster, seeds);
     warnIfUnsaved(known::save);
-    core.replica().subscribeToClusterAndCatalog(chores, _ -> warnIfUnsaved(known::save));
+    core.replica()
+        .subscribeToClusterAndCatalog(chores, _ -> warnIfUnsaved(known::saveIfMembersChanged));
+    return known;
   }
 
   private void greetUntilLed(long identity, List<String> seeds) {
