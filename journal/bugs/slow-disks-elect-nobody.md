@@ -25,8 +25,8 @@ and among five voters in 37 s. With 3 s there was one in 63 s.
 
 **Cost.** Ratis has no way to change its timeouts, so one private field of it is replaced by reflection. If a later Ratis lacks the field, no voter starts, and every ledger test says so.
 
-**Limits.** The first one or two elections on slow disks still fail, since they are what measures. A proposal has 4 s and a write 8 s, so with syncs of 1 s writes fail with `57P03` or `40003`
-for about 40 s after a leader is lost. With 3 s reads go on, but no write succeeded.
+**Limits.** A quick candidate's first election still fails if it needs a slow vote, since that is what measures. A proposal has 4 s and a write 8 s, so with syncs of 1 s writes fail with `57P03` or `40003`
+[for a while](slow-disks-replace-a-leader-late.md) after a leader is lost. With 3 s reads go on, but no write succeeded.
 
 **The drain's longer gap** in writes, 24 s against 14 s before the recent fixes, was chance. In four runs each with five voters it was 21 to 64 s, against 24 to 56 s. The drain makes two changes of voters.
 Each took 11 to 26 s in either build, and the gap depends on whether a write gets through between them. What made it so long was [another bug](slow-follower-never-acknowledges.md).

@@ -41,6 +41,8 @@ final class Ballots {
   private final Incarnation incarnation;
   private long durableTerm = -1;
   private long electionTerm = -1;
+  private volatile boolean recording;
+  private volatile long recordedAtMillis;
   private volatile Map<Integer, Incarnation> knownAtElection;
   private volatile Runnable onStanding = () -> {};
 
@@ -108,6 +110,10 @@ final class Ballots {
     if (!request.getPreVote()) {
       makeDurable(request.getCandidateTerm());
       noteElection(request.getCandidateTerm());
+    } else if (recording || timer.mayStillWin(host.patience().awakeMillis() - recordedAtMillis)) {
+      // Its timeout ran while it recorded its vote. It still backs others, or the slowest would
+      // win.
+      throw new IOException("this voter awaits the outcome of a slow election");
     }
   }
 
@@ -127,17 +133,28 @@ final class Ballots {
     }
   }
 
+  void awaitRecord(long term) {
+    try {
+      makeDurable(term);
+    } catch (IOException _) {
+      // A request for a vote needs the same record, and fails without it.
+    }
+  }
+
   /** Must precede anything that is said in a term. A restart spends that term's vote. */
   synchronized void makeDurable(long term) throws IOException {
     if (term > durableTerm) {
       long startMillis = host.patience().awakeMillis();
+      recording = true;
       try {
         folder.keepTerm(term);
       } catch (UncheckedIOException failure) {
         throw new IOException("could not record term " + term, failure);
       } finally {
+        recordedAtMillis = host.patience().awakeMillis();
         // A vote waits for this twice: on the candidate, and on the voter.
-        timer.noteVote(term, 2 * (host.patience().awakeMillis() - startMillis));
+        timer.noteVote(term, 2 * (recordedAtMillis - startMillis));
+        recording = false;
       }
       note.promise(term);
       durableTerm = term;

@@ -2,6 +2,7 @@ package winnow.cluster.raft;
 
 import java.lang.reflect.Field;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -47,12 +48,28 @@ final class ElectionTimer {
     }
   }
 
-  /** Ratis fixes its timeouts when it starts, and offers no way to change them. */
-  synchronized void govern(RaftServer.Division started) {
+  /** Whether votes have been slow, and an election that began so long ago may still be won. */
+  boolean mayStillWin(long agoMillis) {
+    long millis = millis();
+    return millis > promptMillis && agoMillis < millis;
+  }
+
+  /** Ratis marks the thread that collects a candidate's votes only by its name. */
+  static boolean holdsElection(Thread thread) {
+    return thread.getName().contains("-LeaderElection");
+  }
+
+  /**
+   * Ratis fixes its timeouts when it starts, and offers no way to change them.
+   *
+   * @param recordTerm waits for this voter's record of a term. An election's time runs from then,
+   *     so that even the first one knows how slow the disk is.
+   */
+  synchronized void govern(RaftServer.Division started, LongConsumer recordTerm) {
     try {
       Field field = started.getClass().getDeclaredField("divisionProperties");
       field.setAccessible(true);
-      field.set(started, new Timeouts(started.properties()));
+      field.set(started, new Timeouts(started, recordTerm));
     } catch (ReflectiveOperationException changed) {
       throw new IllegalStateException("this Ratis keeps its timeouts elsewhere", changed);
     }
@@ -77,17 +94,24 @@ final class ElectionTimer {
   }
 
   private final class Timeouts implements DivisionProperties {
+    private final RaftServer.Division owner;
+    private final LongConsumer recordTerm;
     private final DivisionProperties fixed;
 
     /** Ratis asks for the least and then the most, and fails if the second is the smaller. */
     private final ThreadLocal<Long> leastTold = ThreadLocal.withInitial(() -> 0L);
 
-    Timeouts(DivisionProperties fixed) {
-      this.fixed = fixed;
+    Timeouts(RaftServer.Division owner, LongConsumer recordTerm) {
+      this.owner = owner;
+      this.recordTerm = recordTerm;
+      fixed = owner.properties();
     }
 
     @Override
     public TimeDuration minRpcTimeout() {
+      if (holdsElection(Thread.currentThread()) && !Thread.holdsLock(owner)) {
+        recordTerm.accept(owner.getInfo().getCurrentTerm());
+      }
       leastTold.set(millis());
       return TimeDuration.valueOf(leastTold.get(), TimeUnit.MILLISECONDS);
     }

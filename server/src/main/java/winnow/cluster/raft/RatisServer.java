@@ -102,7 +102,7 @@ public final class RatisServer {
     try {
       server.start();
       division = server.getDivision(GROUP);
-      ballots.timer().govern(division);
+      ballots.timer().govern(division, ballots::awaitRecord);
     } catch (IOException | RuntimeException failure) {
       server.close();
       throw failure;
@@ -239,7 +239,7 @@ public final class RatisServer {
     // No further election can begin meanwhile, but other threads may.
     Thread[] threads = new Thread[2 * group.activeCount() + 1];
     return Arrays.stream(threads, 0, group.enumerate(threads))
-        .anyMatch(thread -> thread.getName().contains("-LeaderElection"));
+        .anyMatch(ElectionTimer::holdsElection);
   }
 
   /** Why it must be restarted, or null. */
