@@ -33,3 +33,6 @@ is newer (`theOriginalDoesNotStartAgainOnTheMachineOfItsCopy`). The link does no
 | A mark beside the folder, or a lock | The copy may be on another machine. |
 | The copy watches the old address, and tells whoever starts there to stop | Shortens the fork, but cannot prevent it: the original would have to wait for that call, for some chosen time. |
 | A sole voter asks an operator at every start | Sound, but a single node would never restart unattended. |
+| Every start at another address takes an operator's word, on the same machine too | The word reaches only the copy. In the test the original starts at its own address, so it would still serve. At a third address, the operator would be asked whether the old process has ended, which is true. It would add a warning, and prevent no fork. |
+
+The two histories are: the original is killed and started again; or it is killed, a copy serves out of its sight, and it is started again. Its folder, machine and options are the same in both. A model that had not written this entry checked that.

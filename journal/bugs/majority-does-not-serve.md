@@ -24,6 +24,10 @@ For the rule without notes it finds no loss in 184 states of three voters and 11
 Neither of the last two was built. Dropping C trades a wait that an operator can end for an outage that nobody can. The note's safe form needs an orderly stop, and
 covers neither a crash nor the test's case. The search also leaves out terms, changes of voters, copied folders and `give-up`, so it does not show that form safe.
 
+**Two notes.** In the test, all three are killed, and A and B start with folders that match their notes. In another history, only A and B are killed, and B's machine is cloned with its memory.
+If C is its first witness, the clone starts on C's word. They commit while A is dead, and die. Then A and the first B start, with the same bytes as in the test. That is one restored voter, which must lose nothing.
+So the argument is that of [the dead witness](witness-dies-during-a-restart.md). It does not cover the order in which A and B are each other's first witness. There a rule might let them vouch for each other. None was tried.
+
 ## Five nodes down among eleven or more
 
 F is at most 4 by default. With five of the nine voters killed, the six other nodes refuse reads. Test: `sixOfElevenNodesServe`.

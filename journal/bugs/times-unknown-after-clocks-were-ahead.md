@@ -9,6 +9,6 @@
 **Cause.** Stamps never fall, so that they can be searched by time. One stamp in the future holds all later ones there.
 
 **What was considered.** Stamping no time while the clocks are ahead of the count would do the same harm after every stop and every right correction, until an admin confirms it.
-A fix needs a timeline in several ascending parts, which is a new format.
+A fix needs a timeline in several ascending parts, which is a new format. It was not attempted, and nothing shows it to be impossible.
 
 **Test.** `WrongClockTest.rowsHaveTheirArrivalTimesAgain…`, which is expected to fail.
