@@ -173,10 +173,10 @@ class SequencerTest {
   }
 
   @Test
-  void aFewRowsWaitForCompanyUnlessAClientAwaitsThem() {
+  void rowsBehindAnOpenRoundWaitForCompanyUnlessAClientAwaitsThem() {
     cut(extent, 2);
     cut(extent, 4);
-    world.runFor(55);
+    world.runFor(3);
     assertThat(state().order().tail()).hasSize(1);
 
     Sequencer.hurry(world.member(2).host(), world.member(2).ledger(), 4);
@@ -185,11 +185,10 @@ class SequencerTest {
   }
 
   @Test
-  void aLoneWriteGetsItsOwnRoundAfterAClientHasAwaitedOne() {
+  void aLoneWriteGetsItsOwnRound() {
     cut(extent, 10);
     reports.get(1).submit(new Report.Verdict(1, 0, 0, HALF, 10, new RoaringBitmap()));
     reports.get(1).submit(new Report.Verdict(1, 0, HALF, 2 * HALF, 0, new RoaringBitmap()));
-    Sequencer.hurry(world.member(1).host(), world.member(1).ledger(), 10);
     world.runFor(50);
     cut(extent, 11);
     assertThat(state().order().sealed()).isEqualTo(11);

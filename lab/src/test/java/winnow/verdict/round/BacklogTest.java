@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
-import winnow.KnownBug;
 import winnow.base.host.Loop;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
@@ -30,12 +29,10 @@ import winnow.rows.ingest.Writer;
 import winnow.rows.store.LocalStore;
 import winnow.sim.SimHost;
 import winnow.sim.World;
-import winnow.verdict.round.credit.PromptRows;
 
 /** One node whose key shard is as slow as one that reads every key from a cold disk. */
 class BacklogTest {
   private int keysPerMilli = 16;
-  private boolean cached;
   private Ingest ingest;
   private long nextRound;
   private long busyUntilMillis;
@@ -96,8 +93,7 @@ class BacklogTest {
   void aSmallStatementJustBeforeTheShardsAllButStopIsReadableInTime() {
     busyUntilMillis = 8_000;
     long millis = millisToReadable(1);
-    KnownBug.shows(
-        "until readable", () -> assertThat(millis).as("until readable").isLessThan(5000));
+    assertThat(millis).as("until readable").isLessThan(5000);
   }
 
   /** The cold statement is feed 0's. */
@@ -114,19 +110,11 @@ class BacklogTest {
   @Test
   void aLoneFeedThatTurnsToOldKeysOnSlowShardsIsReadableInTime() {
     long millis = millisOfAColdStatementAfterNewKeysOf(0);
-    KnownBug.shows(
-        "from acknowledged to readable",
-        () -> assertThat(millis).as("from acknowledged to readable").isLessThan(5000));
+    assertThat(millis).as("from acknowledged to readable").isLessThan(5000);
   }
 
   @Test
   void aFastLoadThatTurnsToKeysThatWereNeverCachedIsReadableInTime() {
-    assertThat(worstMillisAsAFastLoadTurnsCold()).isLessThan(5000);
-  }
-
-  @Test
-  void aCacheThatEmptiesAsAFastLoadTurnsToOldKeysDelaysOnlyTheAcknowledgement() {
-    cached = true;
     assertThat(worstMillisAsAFastLoadTurnsCold()).isLessThan(5000);
   }
 
@@ -139,7 +127,6 @@ class BacklogTest {
     List<CompletableFuture<Long>> delays = new ArrayList<>();
     for (int statement = 0; statement < 500; statement++) {
       if (statement == 400) {
-        cached = false;
         keysPerMilli = coldKeysPerMilli;
       }
       delays.add(millisToReadable(world, table, statement % 20, 5_000));
@@ -193,14 +180,15 @@ class BacklogTest {
   }
 
   @Test
-  void aRowThatWasAcknowledgedBetweenRoundsIsNotJudgedWithABurstBehindIt() {
+  void aRowThatWasNumberedBetweenRoundsIsNotJudgedWithABurstBehindIt() {
     World world = new World(1, new Settings(Map.of("order.paceMillis", "200")), this::start);
     Ledger ledger = world.addNodes(1).getFirst().ledger();
     Table table = createTable(world, ledger);
     world.await(ingest.write(0, table, Batch.of(LongColumn.of(1))));
-    long sentMillis = world.nowMillis();
-    long endSeq = world.await(ingest.write(0, table, Batch.of(LongColumn.of(2))));
-    assertThat(world.nowMillis() - sentMillis).isLessThan(20);
+    var _ = ingest.write(0, table, Batch.of(LongColumn.of(2)));
+    world.runFor(20);
+    long endSeq = 2;
+    assertThat(ledger.state().order().numbered()).isEqualTo(endSeq);
 
     var burst = ingest.write(1, table, Batch.of(LongColumn.of(new long[150_000])));
     world.runFor(1_000);
@@ -218,7 +206,7 @@ class BacklogTest {
   }
 
   @Test
-  void aLargeStatementAwaitsItsVerdictsButNotTheirCommit() {
+  void aLargeStatementAwaitsTheCommitOfItsVerdicts() {
     keysPerMilli = 100;
     World world =
         new World(1, new Settings(Map.of()), (host, real) -> start(host, new Slow(host, real)));
@@ -228,9 +216,6 @@ class BacklogTest {
 
     world.runUntil(written::isDone, 10_000);
     assertThat(written).isCompletedWithValue(100_000L);
-    assertThat(world.nowMillis()).isBetween(busyUntilMillis, busyUntilMillis + 20);
-    assertThat(ledger.state().watermark()).isZero();
-    world.runFor(2 * Slow.COMMIT_MILLIS);
     assertThat(ledger.state().watermark()).isEqualTo(100_000);
   }
 
@@ -270,9 +255,6 @@ class BacklogTest {
     LocalStore.start(host, ledger);
     ingest = Writer.start(host, ledger, reports);
     Loop loop = host.loop("verdicts");
-    host.network()
-        .serve(
-            PromptRows.AskCached.class, loop, (_, _) -> CompletableFuture.completedFuture(cached));
     ledger.subscribe(loop, state -> judgeSlowly(state, host.nowMillis(), loop, reports));
   }
 

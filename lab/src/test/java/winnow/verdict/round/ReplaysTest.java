@@ -127,6 +127,7 @@ class ReplaysTest {
     var second = ingest.write(0, table, rows(STATEMENT_ROWS));
     world.runFor(travelMillis / 4);
     assertThat(ledger.state().order().numbered()).isEqualTo(1000 + 2 * STATEMENT_ROWS);
+    world.runFor(travelMillis);
     assertThat(second).isCompleted();
   }
 
@@ -138,6 +139,8 @@ class ReplaysTest {
     world.runFor(2 * travelMillis);
     var second = ingest.write(large(table, 2 * STATEMENT_ROWS));
     world.runFor(travelMillis / 4);
+    assertThat(ledger.state().order().numbered()).isEqualTo(3L * STATEMENT_ROWS);
+    world.runFor(travelMillis);
     assertThat(second).isCompletedWithValue(3L * STATEMENT_ROWS);
   }
 

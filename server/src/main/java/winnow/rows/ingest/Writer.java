@@ -87,7 +87,6 @@ public final class Writer implements Ingest {
                 new HolderChoice(host, ledger, limits.slowMillis()),
                 Waits.of(host.meters()),
                 new FeedMeters(host.meters())));
-    writer.accounts.listenToLeader();
     ledger.replica().subscribeToAll(writer::postEntry, writer::follow);
     loop.every(SWEEP_MILLIS, writer::sweep);
     return writer;

@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.WinnowException;
@@ -318,21 +317,6 @@ public final class KeyIndex implements AutoCloseable {
   /** Takes a count some way towards {@code untilSeq}, which must not be past {@link #judged}. */
   public KeyCount countMore(KeyCount soFar, long untilSeq, KeyTest picked) {
     return guard.watch(() -> soFar.advance(log, untilSeq, picked));
-  }
-
-  /** Whether samples find all its files in the page cache. */
-  public boolean seemsCached(RandomGenerator random) {
-    boolean[] cached = {false};
-    // In a turn, so that no run is closed meanwhile.
-    manyKeys.inTurn(
-        () ->
-            cached[0] =
-                guard.watch(
-                    () ->
-                        log.seemsCached(random)
-                            && guard.get(runs::list).stream()
-                                .allMatch(run -> run.seemsCached(random))));
-    return cached[0];
   }
 
   /** Whether {@link #tidy} may have something to do. */

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Advice;
@@ -205,10 +204,6 @@ final class KeyLog implements AutoCloseable {
   /** Whether reads of these blocks are likely to wait for the disk. */
   boolean isCold(Nominations nominated, int blocks) {
     return warmth.isCold(written(), blocks, i -> position(nominated.page(i)));
-  }
-
-  boolean seemsCached(RandomGenerator random) {
-    return Warmth.seemsCached(written(), random);
   }
 
   /** Reads into a cached page, so that many cache misses can overlap. */

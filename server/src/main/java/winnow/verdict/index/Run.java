@@ -3,7 +3,6 @@ package winnow.verdict.index;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
-import java.util.random.RandomGenerator;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 
@@ -88,10 +87,6 @@ final class Run implements AutoCloseable {
   /** Only a synced run can be named by a checkpoint. */
   boolean isSynced() {
     return synced;
-  }
-
-  boolean seemsCached(RandomGenerator random) {
-    return Warmth.seemsCached(file.map(), random);
   }
 
   void sync() {

@@ -2,7 +2,6 @@ package winnow.verdict.index;
 
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntToLongFunction;
-import java.util.random.RandomGenerator;
 
 /**
  * Guesses from samples whether a file is in the page cache. Asking for a page that is there costs a
@@ -16,22 +15,9 @@ final class Warmth {
   private static final int READS_PER_SAMPLE = 16;
 
   private static final int MAX_SAMPLES = 4;
-  private static final int MAX_FILE_SAMPLES = 32;
-  private static final int BYTES_PER_SAMPLE = 1 << 20;
 
   private int coldSamples;
   private int unsampledReads = READS_PER_SAMPLE;
-
-  /** Samples all parts of a file. A simulated file does not pass. */
-  static boolean seemsCached(MemorySegment mapping, RandomGenerator random) {
-    long bytes = mapping.byteSize();
-    long samples = Math.min(MAX_FILE_SAMPLES, Math.ceilDiv(bytes, BYTES_PER_SAMPLE));
-    return bytes == 0
-        || (mapping.isMapped()
-            && random
-                .longs(samples, 0, bytes)
-                .allMatch(position -> mapping.asSlice(position, 1).isLoaded()));
-  }
 
   /** Samples some of the positions that are about to be read. */
   boolean isCold(MemorySegment mapping, int reads, IntToLongFunction positions) {

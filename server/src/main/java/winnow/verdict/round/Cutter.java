@@ -13,8 +13,8 @@ import winnow.verdict.round.credit.Grants;
  * only the voters and its writers, so rows are numbered onto the order's tail at once. A round
  * costs every node, so the tail becomes one only at the {@link Pace}.
  *
- * <p>Rows in the tail may be acknowledged at once, and become readable only with all of it. So it
- * never grows beyond the prompt rows. Rows that do not fit wait for a round of their own.
+ * <p>Rows in the tail become readable only with all of it. So it never grows beyond what cold
+ * shards judge in the promised time. Rows that do not fit wait for a round of their own.
  */
 final class Cutter {
   /** In a large cluster, no round is made while this many await their verdicts. */
@@ -30,14 +30,6 @@ final class Cutter {
 
   private static final long CAUTION_MILLIS = 3_000;
 
-  /** A small cluster's rounds are this long while they have few rows, and no client awaits them. */
-  private static final long LAZY_MILLIS = 80;
-
-  private static final int FEW_OF_COLD_ROWS = 4;
-
-  /** A client that has awaited its rows is expected to do so again for this long. */
-  private static final long EXPECTANT_MILLIS = 1_000;
-
   /**
    * What an entry does besides covering rounds.
    *
@@ -49,10 +41,8 @@ final class Cutter {
   private final Grants grants;
   private long roundMillis = Long.MIN_VALUE / 2;
   private long spacingMillis;
-  private boolean lastHadTail;
   private boolean hasCovered;
   private long awaitedSeq;
-  private long awaitedAtMillis = Long.MIN_VALUE;
   private long slowAtMillis = Long.MIN_VALUE / 2;
 
   /**
@@ -66,8 +56,7 @@ final class Cutter {
   }
 
   /** Notes that a client waits for this watermark. */
-  void awaited(long seq, long now) {
-    awaitedAtMillis = now;
+  void awaited(long seq) {
     awaitedSeq = Math.max(awaitedSeq, seq);
   }
 
@@ -91,7 +80,7 @@ final class Cutter {
         && !grants.pace(state).large()
         && awaitedSeq <= order.watermark()
         && order.backlog().isEmpty()
-        && order.numbered() - order.watermark() < grants.promptRows(state);
+        && order.numbered() - order.watermark() < grants.coldRows(state);
   }
 
   private static double mostSlices(Pace pace) {
@@ -116,15 +105,11 @@ final class Cutter {
     Numbering rows = intake.choose(state, grants.rows(state, watermark, waitedMillis));
     long count = Intake.rows(rows, state);
     // A tail is begun only with room to grow, or most would end early, each in an extra round.
-    long room = watermark + grants.promptRows(state) / (hasTail ? 1 : 2) - order.numbered();
+    long room = watermark + grants.coldRows(state) / (hasTail ? 1 : 2) - order.numbered();
     noteWait(waitedMillis, now);
     boolean fits = isQuick(pace, now) && count <= room;
     blocked = !intake.isEmpty() && (blocked || !fits);
-    long dueMillis = roundDueMillis(state, open);
-    // A cut that comes shortly before a lazy round is due saves that an entry of its own.
-    boolean early = !rows.isEmpty() && dueMillis - roundMillis > pace.mostMillis();
-    if (now < dueMillis - (early ? LAZY_MILLIS / 4 : 0)
-        || (pace.large() && open.size() >= OPEN_ROUNDS)) {
+    if (now < roundDueMillis(state, open) || (pace.large() && open.size() >= OPEN_ROUNDS)) {
       boolean full = order.tail().size() >= mostSlices(pace);
       return blocked || full || rows.isEmpty() ? null : new Cut(intake.serve(rows), false, false);
     }
@@ -136,27 +121,16 @@ final class Cutter {
       return null;
     }
     blocked = false;
-    lastHadTail = hasTail && !afterTail && awaitedSeq <= order.sealed();
     roundMillis = now;
     spacingMillis = pace.millisAfter(order.uncovered());
     return new Cut(intake.serve(rows), true, afterTail);
   }
 
-  /**
-   * While writers go on without waiting for verdicts, rounds are as long as they may be. A client
-   * that reads what it has just written asks for one, and its next writes get theirs unasked.
-   */
+  /** Writers await their verdicts, so a small cluster that has no round open makes one soon. */
   long roundDueMillis(LedgerState state, List<Round> open) {
-    Order order = state.order();
-    boolean expected =
-        roundMillis < awaitedAtMillis + EXPECTANT_MILLIS && !lastHadTail && open.isEmpty();
-    if (blocked || awaitedSeq > order.sealed() || expected) {
-      return roundMillis + spacingMillis;
-    }
     Pace pace = grants.pace(state);
-    boolean few =
-        order.numbered() - order.sealed() < grants.coldRows(state) / FEW_OF_COLD_ROWS
-            && order.tail().size() < mostSlices(pace) / 2;
-    return roundMillis + Math.max(pace.mostMillis(), few && !pace.large() ? LAZY_MILLIS : 0);
+    boolean soon =
+        blocked || awaitedSeq > state.order().sealed() || (!pace.large() && open.isEmpty());
+    return roundMillis + (soon ? spacingMillis : pace.mostMillis());
   }
 }

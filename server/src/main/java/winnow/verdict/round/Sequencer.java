@@ -27,7 +27,6 @@ import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.WatermarkObservation;
 import winnow.verdict.round.credit.Accounts;
 import winnow.verdict.round.credit.Grants;
-import winnow.verdict.round.credit.JudgedMark;
 
 /**
  * On the ledger's leader, turns reports into paced entries: the losers of finished rounds, and the
@@ -54,9 +53,6 @@ public final class Sequencer {
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
   private static final int GAP_PER_COMMIT = 3;
   private static final long RECHECK_MILLIS = 20;
-
-  /** Verdicts for fewer than this fraction of the prompt rows are not worth a message. */
-  private static final int NEWS_PER_PROMPT_ROWS = 2;
 
   /** How often the leader looks for work that no report will tell it of. */
   private static final long IDLE_MILLIS = 100;
@@ -100,7 +96,6 @@ public final class Sequencer {
   private LedgerState state;
   private long firstUncovered;
   private long nextRound;
-  private long toldSeq;
   private long nextEntryMillis;
   private @Nullable CompletableFuture<Long> proposal;
   private long proposedMillis;
@@ -148,7 +143,7 @@ public final class Sequencer {
   }
 
   private void hurry(long seq) {
-    cutter.awaited(seq, host.nowMillis());
+    cutter.awaited(seq);
     wakeAt(nextEntryMillis);
   }
 
@@ -175,31 +170,7 @@ public final class Sequencer {
         case Report.Verdict verdict -> count(verdict);
       }
     }
-    tellJudged();
     wakeAt(nextEntryMillis);
-  }
-
-  /** In a large cluster that would be many messages, so its writers await the watermark. */
-  private void tellJudged() {
-    if (grants.pace(state).large()) {
-      return;
-    }
-    long seq = state.watermark();
-    for (Round round : state.order().uncovered()) {
-      if (!entry(round.number()).tally.isComplete(round)) {
-        break;
-      }
-      seq = round.endSeq();
-    }
-    if (seq - Math.max(toldSeq, state.watermark())
-        > grants.promptRows(state) / NEWS_PER_PROMPT_ROWS) {
-      toldSeq = seq;
-      for (int node : state.cluster().members().keySet()) {
-        if (state.cluster().isUp(node)) {
-          host.network().send(node, new JudgedMark.JudgedUpTo(seq));
-        }
-      }
-    }
   }
 
   private void count(Report.Verdict verdict) {

@@ -25,7 +25,6 @@ import winnow.verdict.index.KeyIndex;
 import winnow.verdict.index.PackedKeys;
 import winnow.verdict.index.Sought;
 import winnow.verdict.index.Winner;
-import winnow.verdict.round.credit.PromptRows;
 import winnow.verdict.shard.KeyLookup.Winners;
 import winnow.verdict.shard.Messages.FindWinners;
 
@@ -52,12 +51,6 @@ final class Lookups {
 
   void start() {
     context.network().serve(FindWinners.class, loop, (_, request) -> answerSoon(request));
-    context
-        .network()
-        .serve(
-            PromptRows.AskCached.class,
-            bulk,
-            (_, _) -> CompletableFuture.completedFuture(shards.seemCached()));
   }
 
   /** See {@link KeyLookup#find}. */

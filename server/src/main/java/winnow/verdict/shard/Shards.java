@@ -7,15 +7,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
-import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
@@ -113,19 +110,6 @@ final class Shards {
         .map(shard -> shard.indexManager.index())
         .filter(Objects::nonNull)
         .toList();
-  }
-
-  /** Whether all this node's open indexes seem to be cached. Safe from any thread. */
-  boolean seemCached() {
-    RandomGenerator random = context.host().random();
-    try {
-      return shards.stream()
-          .flatMap(shard -> Optional.ofNullable(shard.indexManager.index()).stream())
-          .allMatch(index -> index.seemsCached(random));
-    } catch (WinnowException _) {
-      // The index remembers its failure, and its manager acts on it.
-      return false;
-    }
   }
 
   /** See {@link Judging#lackedRanges}. Safe from any thread. */

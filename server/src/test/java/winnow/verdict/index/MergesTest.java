@@ -94,22 +94,6 @@ class MergesTest {
     inputs.forEach(Run::close);
   }
 
-  @Test
-  void anIndexThatWasJustWrittenSeemsCachedAmidMerges() {
-    try (KeyIndex index = open(1)) {
-      growUntilMerging(index);
-      assertThat(index.seemsCached(new SplittableRandom(1))).isTrue();
-    }
-  }
-
-  @Test
-  void aFileOfWhichAQuarterWasNeverInMemoryDoesNot() {
-    try (DiskFile file = new LocalDisk(folder).create("a")) {
-      file.write(8 << 20, new byte[24 << 20], 0, 24 << 20);
-      assertThat(Warmth.seemsCached(file.map(), new SplittableRandom(1))).isFalse();
-    }
-  }
-
   private Run randomRun(SplittableRandom random, int id) {
     long[] sorted =
         random

@@ -44,7 +44,6 @@ public final class Accounts {
   private final Ledger ledger;
   private final Loop loop;
   private final Acknowledgements acknowledgements;
-  private final JudgedMark judged;
   private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
   private final PriorityQueue<Numbered> unjudged =
       new PriorityQueue<>(Comparator.comparingLong(Numbered::endSeq));
@@ -54,8 +53,7 @@ public final class Accounts {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
-    judged = new JudgedMark(ledger);
-    acknowledgements = new Acknowledgements(host, ledger, judged);
+    acknowledgements = new Acknowledgements(host, ledger);
     terms = Terms.of(ledger.state().cluster(), host);
     loop.every(SWEEP_MILLIS, this::sweep);
   }
@@ -67,7 +65,6 @@ public final class Accounts {
    * @param numbered gives the end of its rows, and is completed on the loop
    */
   public void spend(long feed, int rows, CompletableFuture<Long> numbered, Runnable append) {
-    acknowledgements.noteWriter(feed);
     Account known = accounts.get(feed);
     if (rows < LEAST_ROWS && (known == null || known.waiting.isEmpty())) {
       append.run();
@@ -102,11 +99,6 @@ public final class Accounts {
     return acknowledgements.await(endSeq, terms()).thenApply(_ -> endSeq);
   }
 
-  /** Has {@link #whenPrompt} go by the leader's {@link JudgedMark}. For one on each node. */
-  public void listenToLeader() {
-    host.network().listen(JudgedMark.JudgedUpTo.class, loop, (_, news) -> judged.hear(news));
-  }
-
   /** Repays the feeds whose rows this state covers. */
   public void follow(LedgerState state) {
     if (unjudged.isEmpty() || unjudged.element().endSeq > state.watermark()) {
@@ -138,7 +130,7 @@ public final class Accounts {
 
   /** Lets acknowledgements and statements go on, since no verdict can come without a leader. */
   public void stopAwaitingVerdicts() {
-    judged.endWaits();
+    acknowledgements.endWaits();
     while (!unjudged.isEmpty()) {
       forgiveOldest();
     }

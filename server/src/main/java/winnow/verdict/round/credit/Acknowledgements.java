@@ -1,6 +1,8 @@
 package winnow.verdict.round.credit;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Cluster;
@@ -9,70 +11,74 @@ import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.Round;
 
 /**
- * Decides when numbered rows are acknowledged. As a rule that is once they have their verdicts,
- * since no load can then keep them unreadable. Only a small cluster whose verdicts are on time
- * answers sooner, and only for a few rows. Safe from any thread.
+ * Holds back the acknowledgement of numbered rows until they are readable, so that no load can
+ * stretch the time between the two. Safe from any thread.
  */
 final class Acknowledgements {
   /** Without a sign of a fault, verdicts are awaited for at least this long. */
   private static final long LEAST_UNEXPLAINED_MILLIS = 60_000;
 
+  /** Shards may be this many times slower than a cold disk, and still be waited for. */
+  private static final int MARGIN = 10;
+
   private final Host host;
   private final Ledger ledger;
-  private final JudgedMark judged;
-  private final PromptRows prompt;
-  private final RecentVerdicts recent;
 
-  Acknowledgements(Host host, Ledger ledger, JudgedMark judged) {
+  /** By the watermark that they wait for. */
+  private final Map<Long, CompletableFuture<Boolean>> waits = new ConcurrentSkipListMap<>();
+
+  Acknowledgements(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
-    this.judged = judged;
-    prompt = new PromptRows(host);
-    recent = new RecentVerdicts(host, ledger);
-  }
-
-  void noteWriter(long feed) {
-    recent.noteWriter(feed);
   }
 
   /** Completes when the rows that end at this number may be acknowledged. It never fails. */
   CompletableFuture<?> await(long endSeq, Terms terms) {
     Order order = ledger.state().order();
-    Round round = roundOf(order, endSeq);
-    // The leader lets no tail grow beyond the early rows.
-    long rows = (round == null ? endSeq : round.endSeq()) - order.watermark();
-    if (mayAnswerEarly(endSeq, rows, terms) || judged.hasReached(endSeq)) {
+    if (endSeq <= order.watermark()) {
       return CompletableFuture.completedFuture(null);
     }
+    Round round = roundOf(order, endSeq);
+    long rows = (round == null ? endSeq : round.endSeq()) - order.watermark();
     // A round becomes readable whole, and so does the tail, so all their writes share one wait.
     long seq = (round == null ? order.sealed() : round.firstSeq()) + 1;
-    long slowestMillis = PromptRows.MARGIN * terms.coldMillis(rows);
+    long slowestMillis = MARGIN * terms.coldMillis(rows);
     return awaitVerdicts(seq, host.nowMillis() + Math.max(LEAST_UNEXPLAINED_MILLIS, slowestMillis));
   }
 
-  private boolean mayAnswerEarly(long endSeq, long unjudgedRows, Terms terms) {
-    // A large cluster's round waits for the slowest of many nodes, which no writer can foresee.
-    if (terms.pace().large()) {
-      return false;
-    }
-    long watermark = ledger.state().watermark();
-    return switch (recent.follow(endSeq)) {
-      case LATE -> false;
-      case ON_TIME -> unjudgedRows <= prompt.earlyAt(watermark, terms);
-      // Nothing else would keep this node at work while that feed waited.
-      case LONE_FEED_OF_NEW_KEYS -> unjudgedRows <= prompt.at(watermark, terms);
-    };
+  /** Ends all waits for good. */
+  void endWaits() {
+    waits.forEach((seq, wait) -> end(seq, wait, true));
   }
 
   /** The rows are stored for good, so a fault that holds up their verdicts must not hide that. */
   private CompletableFuture<Long> awaitVerdicts(long seq, long untilMillis) {
-    return judged
-        .await(seq, Accounts.LEAST_PATIENCE_MILLIS)
+    return awaitAWhile(seq)
         .thenCompose(
             ended ->
                 ended || host.nowMillis() >= untilMillis || isAnyNodeDown()
                     ? CompletableFuture.completedFuture(seq)
                     : awaitVerdicts(seq, untilMillis));
+  }
+
+  /** Gives true when there is no more to wait for at this number, or false if the time is up. */
+  private CompletableFuture<Boolean> awaitAWhile(long seq) {
+    CompletableFuture<Boolean> wait = new CompletableFuture<>();
+    CompletableFuture<Boolean> shared = waits.putIfAbsent(seq, wait);
+    if (shared != null) {
+      return shared;
+    }
+    var _ =
+        ledger
+            .await(state -> state.watermark() >= seq, Accounts.LEAST_PATIENCE_MILLIS)
+            .whenComplete((_, _) -> end(seq, wait, ledger.state().watermark() >= seq));
+    return wait;
+  }
+
+  private void end(long seq, CompletableFuture<Boolean> wait, boolean forGood) {
+    // First, since a caller may wait again at once.
+    waits.remove(seq, wait);
+    wait.complete(forGood);
   }
 
   private boolean isAnyNodeDown() {

@@ -24,7 +24,6 @@ public final class Grants {
   private record Grant(long judgedSeq, long atMillis) {}
 
   private final Host host;
-  private final PromptRows prompt;
   private final Credit credit = new Credit();
   private final Map<Copy, Grant> grants = new HashMap<>();
   private Terms terms;
@@ -34,7 +33,6 @@ public final class Grants {
 
   public Grants(Host host, LedgerState state) {
     this.host = host;
-    prompt = new PromptRows(host);
     terms = Terms.of(state.cluster(), host);
   }
 
@@ -68,14 +66,6 @@ public final class Grants {
     // it.
     long roundEnd = state.order().sealed() + Math.ceilDiv(rows, 2);
     return Math.min(granted, roundEnd) - state.order().numbered();
-  }
-
-  /**
-   * How far beyond the watermark the order's tail may reach. A small cluster acknowledges such rows
-   * as soon as they are numbered.
-   */
-  public long promptRows(LedgerState state) {
-    return pace(state).large() ? coldRows(state) : prompt.earlyAt(state.watermark(), terms(state));
   }
 
   /** As many as the shards judge in the promised time if they read each from disk. */

@@ -8,8 +8,7 @@
  *       appended. It pays only for old keys, which may have to be read from disk.
  *   <li>{@code Grants}, on the leader: rows are numbered with the credit that the shards' copies
  *       grant. What there is goes to the lightest writers first.
- *   <li>{@code Acknowledgements}: rows are acknowledged once they have their verdicts, or at once
- *       if they are few and a small cluster is on time.
+ *   <li>{@code Acknowledgements}: rows are acknowledged once they are readable.
  * </ol>
  *
  * <p>{@code Terms} has all the numbers that follow from the cluster's size.
