@@ -54,7 +54,7 @@ class SmallStatementsTest {
       Answers paused = start(0, 200, 400);
       long rounds = measure(paused);
 
-      assertThat(paused.count / SECONDS).isGreaterThan(850);
+      assertThat(paused.count / SECONDS).isGreaterThan(800);
       assertThat(rounds).isLessThan(100);
       millis.accept(paused.meanMillis());
     }

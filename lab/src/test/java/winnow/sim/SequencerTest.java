@@ -25,6 +25,7 @@ import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.ShardCommand;
 import winnow.cluster.time.Stamps;
 import winnow.verdict.round.Outvoted;
+import winnow.verdict.round.Recheck;
 import winnow.verdict.round.Report;
 import winnow.verdict.round.Reports;
 import winnow.verdict.round.Sequencer;
@@ -53,6 +54,11 @@ class SequencerTest {
                     WillAnswer.class,
                     Runnable::run,
                     (_, _) -> CompletableFuture.completedFuture(false));
+            host.network()
+                .serve(
+                    Recheck.class,
+                    Runnable::run,
+                    (_, _) -> CompletableFuture.completedFuture(true));
           });
   private final long table;
   private final long extent;
@@ -180,7 +186,7 @@ class SequencerTest {
     assertThat(state().order().tail()).hasSize(1);
 
     Sequencer.hurry(world.member(2).host(), world.member(2).ledger(), 4);
-    world.runFor(5);
+    world.runFor(8);
     assertThat(state().order().tail()).isEmpty();
   }
 

@@ -3,6 +3,8 @@ package winnow.verdict.index;
 import java.lang.reflect.Field;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 
 /** Damages what an index keeps in memory, and none of its files. */
 public final class BadMemory {
@@ -22,6 +24,13 @@ public final class BadMemory {
       for (int word = 0; word < words.capacity(); word += wholly ? 1 : 4) {
         words.put(word, wholly ? 0 : words.get(word) & (words.get(word) - 1));
       }
+    }
+  }
+
+  /** Every key then seems to rise, and so to be new. */
+  public static void spoilMaxima(KeyIndex index) throws ReflectiveOperationException {
+    for (Object ofTable : ((Map<?, ?>) read(read(index, "rising"), "byTable")).values()) {
+      ((List<?>) read(ofTable, "maxima")).clear();
     }
   }
 

@@ -154,6 +154,20 @@ final class Court {
     commit(new OrderCommand.Advance(List.of(), lengths));
   }
 
+  /** Numbers one row, whose key the shards take for another. */
+  void numberMisread(long table, String key, String misread) {
+    number(table, List.of(List.of(key)));
+    List<String> keys = raw.of(state().order().uncovered().getLast().slices().getFirst().extent());
+    keys.set(keys.size() - 1, misread);
+    world.runFor(1000);
+    keys.set(keys.size() - 1, key);
+  }
+
+  boolean isInFirstRange(long table, String key) {
+    KeyHash hash = new KeyHash(state().cluster().hashSeed());
+    return state().keyMap().indexAt(hash.place(table, PackedKeys.of(BytesColumn.of(key)), 0)) == 0;
+  }
+
   /** Waits for the watermark, then checks the answers, and look-ups through every running node. */
   void verify() {
     world.runUntil(() -> state().order().uncovered().isEmpty(), 120_000);

@@ -32,7 +32,8 @@ class IndependentVerdictsTest {
     var sent =
         reader.split(state, slice, 0, keys.size(), log, new KeyLayout(state.keyMap()), _ -> {});
     var chased =
-        reader.read(state, span, new HashRange(0, KeyMap.HASH_SPACE), Messages.ReadKeys.WHOLE);
+        reader.readWithLosers(
+            state, span, new HashRange(0, KeyMap.HASH_SPACE), Messages.ReadKeys.WHOLE);
 
     assertThat(sent).anyMatch(packs -> !packs.isEmpty());
     assertThat(chased.pieces().stream().mapToInt(KeyPiece::rows).sum()).isEqualTo(keys.size());

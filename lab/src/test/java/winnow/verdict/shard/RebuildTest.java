@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import winnow.KnownBug;
 import winnow.sim.SimNode;
 
 class RebuildTest {
@@ -53,8 +52,6 @@ class RebuildTest {
 
     long reads = (court.keysRead() - before) / court.state().watermark();
     int copies = court.state().cluster().copies();
-    KnownBug.shows(
-        "reads of each key",
-        () -> assertThat(reads).as("reads of each key").isLessThanOrEqualTo(copies));
+    assertThat(reads).as("reads of each key").isLessThanOrEqualTo(copies);
   }
 }

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
-import winnow.KnownBug;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.sim.SimNode;
@@ -189,7 +188,8 @@ class WrongVerdictTest {
     court.world.runFor(30_000);
 
     long lost = court.state().order().excluded() - court.losers();
-    KnownBug.shows("but was: 1L", () -> assertThat(lost).as("unique rows excluded").isZero());
+    assertThat(lost).as("unique rows excluded").isZero();
+    assertThat(court.state().order().uncovered()).isEmpty();
   }
 
   @ParameterizedTest

@@ -53,8 +53,6 @@ public enum Setting {
   LEDGER_SNAPSHOT_ENTRIES("ledger.snapshot_entries", 2_000),
   LEDGER_VOTER_AWAY_MS("ledger.voter_away_ms", 10_000),
   ORDER_BACKLOG_KEYS("order.backlogKeys", 50_000),
-  /** Has no effect. Nodes that were set up for 0.6.0 must still start. */
-  ORDER_BACKLOG_WIDENING("order.backlogWidening", 1),
   ORDER_CUT_MILLIS("order.cutMillis"),
   ORDER_PACE_MILLIS("order.paceMillis"),
   ORDER_WINDOW_ROWS("order.windowRows", 200_000),

@@ -105,6 +105,15 @@ final class KeyBatch {
     return IntStream.range(0, pieces.size()).anyMatch(this::isVersioned);
   }
 
+  /** For rows that are known to win: only what a version supersedes has to be sought. */
+  void suspectOnlyVersions() {
+    for (int piece = 0; piece < pieces.size(); piece++) {
+      if (!isVersioned(piece)) {
+        Arrays.fill(passed, firstRows[piece], firstRows[piece + 1], false);
+      }
+    }
+  }
+
   boolean isVersioned(int piece) {
     int row = firstRows[piece];
     return row < firstRows[piece + 1]

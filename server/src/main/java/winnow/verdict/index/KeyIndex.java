@@ -1,6 +1,7 @@
 package winnow.verdict.index;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -270,6 +271,31 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   /**
+   * The keys' winners, by the checksummed entries and log alone. Only a later version of a base is
+   * sought in the usual way.
+   */
+  public List<@Nullable Winner> findWithoutShortCuts(long table, BytesColumn keys) {
+    Wanted wanted = new Wanted(keys.size(), fingerprintBits);
+    int[] numbers = new int[keys.size()];
+    Arrays.setAll(numbers, row -> wanted.add(hash.of(table, keys, row), table, keys, row));
+    manyKeys.inTurn(() -> guard.unlocked(() -> manyKeys.findEverywhere(wanted)));
+    List<@Nullable Winner> winners = new ArrayList<>(numbers.length);
+    List<@Nullable Winner> byVersion = null;
+    for (int row = 0; row < numbers.length; row++) {
+      Winner first = wanted.winner(numbers[row]);
+      long version =
+          VersionedKeys.version(keys.data(), keys.offsets()[row], keys.offsets()[row + 1]);
+      if (first == null || first.version() == version) {
+        winners.add(first);
+      } else {
+        byVersion = byVersion == null ? find(table, keys, 0, keys.size()) : byVersion;
+        winners.add(byVersion.get(row));
+      }
+    }
+    return winners;
+  }
+
+  /**
    * Adds the wanted supersessions, all of whose causes it must have judged, or the first {@code
    * most} or fewer. Returns the number below which it has added all.
    */
@@ -452,6 +478,10 @@ public final class KeyIndex implements AutoCloseable {
 
   private void judge(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent) {
     screen(batch);
+    rule(batch, losers, inconsistent);
+  }
+
+  private void rule(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent) {
     Wanted suspects = batch.suspects(fingerprintBits);
     judging.find(suspects, batch.replayed());
     Rulings rulings = Rulings.on(batch, suspects, judged, losers, inconsistent);
@@ -513,10 +543,11 @@ public final class KeyIndex implements AutoCloseable {
     if (batch.seq(0, 0) < judged) {
       throw new IllegalStateException("a key index was given winners that it has");
     }
+    screen(batch);
     if (batch.hasVersions()) {
-      judge(batch, _ -> {}, new TreeSet<>());
+      batch.suspectOnlyVersions();
+      rule(batch, _ -> {}, new TreeSet<>());
     } else {
-      screen(batch);
       enter(batch, Rulings.allWin(batch));
     }
   }

@@ -96,6 +96,18 @@ final class Search {
     find(wanted, missing, false, 2 * replayed.length > wanted.count());
   }
 
+  /** Does not stop at a key's first record, and so finds its earliest. */
+  void findEverywhere(Wanted wanted) {
+    int[] all = new int[wanted.count()];
+    Arrays.setAll(all, key -> key);
+    confirm(wanted, nominateRecent(wanted, all, all.length), true);
+    for (Run run : guard.get(runs::list)) {
+      Nominations nominated = new Nominations();
+      run.nominate(wanted, all, all.length, nominated);
+      confirm(wanted, nominated, true);
+    }
+  }
+
   private void follow(Wanted wanted, Trail trail) {
     at.cached = false;
     for (int i = 0; i < trail.count(); i++) {

@@ -124,9 +124,12 @@ final class Wanted {
     return pages[key];
   }
 
+  /** An index that took a duplicate for new has two records of its key. The earlier counts. */
   void found(int key, KeyCursor record) {
-    found(key, record.seq(), record.extent, record.offset, record.version());
-    pages[key] = record.page();
+    if (!isFound(key) || record.seq() <= seqs[key]) {
+      found(key, record.seq(), record.extent, record.offset, record.version());
+      pages[key] = record.page();
+    }
   }
 
   void found(int key, long seq, long extent, int offset, long version) {

@@ -15,6 +15,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.host.Request;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
@@ -48,6 +49,9 @@ public final class Sequencer {
   /** After this long, a large cluster's leader asks whether a second answer will come at all. */
   private static final long SECOND_ANSWER_MILLIS = 50;
 
+  /** How many rounds may be rechecked at once. */
+  private static final int RECHECKED_ROUNDS = 8;
+
   private static final long TIE_MILLIS = 2_000;
   private static final long COMPARE_MILLIS = 10_000;
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
@@ -58,7 +62,9 @@ public final class Sequencer {
   private static final long IDLE_MILLIS = 100;
 
   private final class Entry {
-    final VerdictTally tally = new VerdictTally(this::isLast);
+    final VerdictTally tally = new VerdictTally(this::countsAlone);
+    final Rechecks rechecks =
+        new Rechecks(host, loop, () -> wakeAt(nextEntryMillis), Sequencer.this::orderRebuild);
     final long sinceMillis;
     @Nullable Round round;
 
@@ -69,6 +75,15 @@ public final class Sequencer {
 
     Entry(long sinceMillis) {
       this.sinceMillis = sinceMillis;
+    }
+
+    /** Why the others are absent decides only which check is awaited: theirs, or the recheck. */
+    private boolean countsAlone(Round of, KeyMap.Range range, Report.Verdict answer) {
+      boolean hasSiblings = range.copies().stream().anyMatch(node -> node != answer.node());
+      return isLast(of, range, answer)
+          && (!hasSiblings
+              || ClusterLevel.current() == ClusterLevel.FIRST
+              || rechecks.uphold(answer));
     }
 
     private boolean isLast(Round of, KeyMap.Range range, Report.Verdict answer) {
@@ -224,7 +239,10 @@ public final class Sequencer {
   }
 
   private void orderRebuild(Report.Verdict wrong) {
-    LOG.warn("Node {} disagrees with its siblings on round {}", wrong.node(), wrong.round());
+    LOG.warn(
+        "Node {} disagrees with its siblings or its recheck on round {}",
+        wrong.node(),
+        wrong.round());
     rebuilds.give(wrong);
     for (Entry entry : rounds.tailMap(firstUncovered).values()) {
       entry.tally.withdrawCopyOf(wrong);
@@ -363,6 +381,9 @@ public final class Sequencer {
         if (now - entry.sinceMillis > host.patience().millis(TIE_MILLIS)) {
           entry.tally.takeTied().forEach(this::orderRebuild);
         }
+        if (entry.rechecks.isAnyAwaited()) {
+          startRechecksAfter(round);
+        }
         break;
       }
       bytes += losers.serializedSizeInBytes();
@@ -373,6 +394,14 @@ public final class Sequencer {
       coverage.add(new OrderCommand.Coverage(round.number(), losers));
     }
     return coverage;
+  }
+
+  private void startRechecksAfter(Round first) {
+    for (Round round : state.order().uncovered()) {
+      if (round.number() > first.number() && round.number() < first.number() + RECHECKED_ROUNDS) {
+        var _ = entry(round.number()).tally.isComplete(round);
+      }
+    }
   }
 
   private String holdup() {

@@ -15,13 +15,10 @@ import winnow.verdict.shard.Messages.ReadWinners;
 
 /**
  * Fetches the next keys for a shard that is behind the watermark: the winners from any shard that
- * has its range and is further on, or else all keys from the raw rows. Each step is bounded in
- * bytes and starts from the index's own position, so a rebuild resumes at the last checkpoint.
+ * has its range and is further on, or else from the raw rows. Each step is bounded in bytes and
+ * starts from the index's own position, so a rebuild resumes at the last checkpoint.
  */
 final class CatchUp {
-  /** Keys to catch up with, and whether all of them are known to be winners. */
-  record Step(Stretch stretch, boolean winnersOnly) {}
-
   private static final long DONOR_TIMEOUT_MILLIS = 2000;
   private static final long LEDGER_LAG_MILLIS = 1000;
 
@@ -54,7 +51,7 @@ final class CatchUp {
   }
 
   /** A stretch that starts at {@code fromSeq}, ends after it, and is wholly covered. */
-  CompletableFuture<Step> fetch(LedgerState state, long fromSeq) {
+  CompletableFuture<Stretch> fetch(LedgerState state, long fromSeq) {
     if (isInDispute(state)
         || (raw != null && raw.continuesAt(fromSeq) && context.now() < askDonorsAtMillis)) {
       return fromRawRows(state, fromSeq);
@@ -72,7 +69,7 @@ final class CatchUp {
             winners -> {
               raw = null;
               waitingSinceMillis = null;
-              return new Step(winners, true);
+              return winners;
             },
             context.loop())
         .exceptionallyComposeAsync(
@@ -120,14 +117,14 @@ final class CatchUp {
     return state.index() >= entry.index() && context.ledger().includes(entry);
   }
 
-  private CompletableFuture<Step> fromRawRows(LedgerState state, long fromSeq) {
+  private CompletableFuture<Stretch> fromRawRows(LedgerState state, long fromSeq) {
     return raw != null && raw.continuesAt(fromSeq)
         ? nextOf(raw)
         : RawKeys.open(context, range, state, fromSeq)
             .thenComposeAsync(this::nextOf, context.loop());
   }
 
-  private CompletableFuture<Step> nextOf(RawKeys reading) {
+  private CompletableFuture<Stretch> nextOf(RawKeys reading) {
     // After a failure it starts afresh, since the extents may have moved or been dropped.
     raw = null;
     return reading
@@ -135,7 +132,7 @@ final class CatchUp {
         .thenApplyAsync(
             all -> {
               raw = reading.continuesAt(all.endSeq()) ? reading : null;
-              return new Step(all, false);
+              return all;
             },
             context.loop());
   }

@@ -52,6 +52,7 @@ public final class Judging implements KeyLookup {
     lookups.start();
     new Shuffle(context, reader, router, shards, sending).start();
     new KeySupply(context, reader, shards).start();
+    new Rechecker(context, shards).start();
     new Placer(context, host.loop("judge-placer")).start();
     Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());
     return new Judging(shards, lookups, SupersessionReads.start(context, shards));

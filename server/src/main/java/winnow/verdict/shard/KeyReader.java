@@ -22,6 +22,7 @@ import winnow.verdict.index.KeyPiece;
 import winnow.verdict.index.PackedKeys;
 import winnow.verdict.index.Stretch;
 import winnow.verdict.shard.Messages.Span;
+import winnow.verdict.shard.SharedKeys.Chunk;
 
 /** Reads keys from this node's raw rows, and sorts them by hash. Safe from any thread. */
 record KeyReader(Store store) {
@@ -74,17 +75,22 @@ record KeyReader(Store store) {
    * The keys of a span in one range. It stops early, and says where, at about {@code maxBytes}.
    * Such a read is a rebuild's, and leaves out the losers: their winners' stubs may be gone.
    */
-  Stretch read(LedgerState state, Span span, HashRange range, long maxBytes) {
-    return read(state, span, range, maxBytes, maxBytes == Messages.ReadKeys.WHOLE);
+  Stretch read(LedgerState state, Span span, HashRange range, long maxBytes, SharedKeys shared) {
+    return read(state, span, range, maxBytes, shared, false);
   }
 
   /** The same for rows that are to be judged, with all their keys. */
   Stretch readWithLosers(LedgerState state, Span span, HashRange range, long maxBytes) {
-    return read(state, span, range, maxBytes, true);
+    return read(state, span, range, maxBytes, new SharedKeys(0), true);
   }
 
   private Stretch read(
-      LedgerState state, Span span, HashRange range, long maxBytes, boolean withLosers) {
+      LedgerState state,
+      Span span,
+      HashRange range,
+      long maxBytes,
+      SharedKeys shared,
+      boolean withLosers) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
     return withCopy(
         state,
@@ -104,10 +110,12 @@ record KeyReader(Store store) {
               return new Stretch(pieces, seqs.seqAt(from));
             }
             int most = Math.min(chunkEnd(from, end), from + Math.max(firstRows, from - first));
-            BytesColumn keys = keys(copy, span.key(), span.versioned(), from, most);
-            to = from + rowsWithin(hash, span, range, keys, maxBytes);
-            for (KeyPiece piece :
-                select(hash, span, range, from, keys, seqs.seqs(from, to), losers)) {
+            int start = from;
+            Chunk chunk =
+                shared.get(
+                    span.extent(), from, most, until -> chunk(hash, copy, span, start, until));
+            to = endWithin(chunk, range, from, Math.min(end, chunk.end()), maxBytes);
+            for (KeyPiece piece : select(span, range, chunk, from, seqs.seqs(from, to), losers)) {
               pieces.add(piece);
               bytes += piece.sizeBytes();
             }
@@ -116,39 +124,44 @@ record KeyReader(Store store) {
         });
   }
 
-  /** How many of the leading keys it takes for those in the range to reach a size, or all. */
-  private static int rowsWithin(
-      KeyHash hash, Span span, HashRange range, BytesColumn keys, long maxBytes) {
-    if (keys.sizeBytes() <= maxBytes) {
-      return keys.size();
+  private static Chunk chunk(KeyHash hash, Copy copy, Span span, int from, int to) {
+    BytesColumn keys = keys(copy, span.key(), span.versioned(), from, to);
+    long[] places = new long[keys.size()];
+    Arrays.setAll(places, row -> hash.place(span.table(), keys, row));
+    return new Chunk(from, keys, places);
+  }
+
+  /**
+   * The row at which the range's keys among rows {@code [from, to)} reach a size, or {@code to}.
+   */
+  private static int endWithin(Chunk chunk, HashRange range, int from, int to, long maxBytes) {
+    int end = from;
+    for (long bytes = 0; end < to && bytes < maxBytes; end++) {
+      int row = end - chunk.first();
+      bytes += range.contains(chunk.places()[row]) ? chunk.keys().length(row) : 0;
     }
-    int rows = 0;
-    for (long bytes = 0; rows < keys.size() && bytes < maxBytes; rows++) {
-      bytes += range.contains(hash.place(span.table(), keys, rows)) ? keys.length(rows) : 0;
-    }
-    return rows;
+    return end;
   }
 
   /** One piece for each stretch of consecutive numbers that has keys in the range. */
   private static List<KeyPiece> select(
-      KeyHash hash,
       Span span,
       HashRange range,
+      Chunk chunk,
       int firstOffset,
-      BytesColumn keys,
       long[] seqs,
       RoaringBitmap leftOut) {
     List<KeyPiece> pieces = new ArrayList<>();
     int[] picked = new int[seqs.length];
     int count = 0;
     for (int row = 0; row < seqs.length; row++) {
-      picked[count] = row;
-      boolean inRange = range.contains(hash.place(span.table(), keys, row));
+      picked[count] = firstOffset + row - chunk.first();
+      boolean inRange = range.contains(chunk.places()[picked[count]]);
       count += inRange && !leftOut.contains(firstOffset + row) ? 1 : 0;
       if (count > 0 && (row + 1 == seqs.length || seqs[row + 1] != seqs[row] + 1)) {
         long seqBase = seqs[row] - firstOffset - row;
         int[] rows = Arrays.copyOf(picked, count);
-        pieces.add(piece(span.table(), span.extent(), seqBase, firstOffset, keys, rows));
+        pieces.add(piece(span.table(), span.extent(), seqBase, chunk.first(), chunk.keys(), rows));
         count = 0;
       }
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Volumes;
@@ -144,9 +145,12 @@ final class RawKeys {
     Span rest =
         new Span(all.table(), all.extent(), all.key(), all.versioned(), cursor.readUntil, endSeq);
     ReadKeys request = new ReadKeys(state.index(), rest, range, cursor.readBytes, 0);
+    // Every range asks the same holder, which then reads the keys once for all of them.
+    List<Integer> holders = cursor.source.holders();
+    int usual = holders.get(new SplittableRandom(all.extent()).nextInt(holders.size()));
     return CatchUp.firstOf(
         context,
-        context.byPromise(context.ledger().state(), cursor.source.holders()),
+        context.byPromise(context.ledger().state(), holders, usual),
         holder ->
             context
                 .network()

@@ -386,14 +386,14 @@ final class Shard {
     Callbacks.on(
         context.loop(),
         catchUp.fetch(state, index.judged()),
-        step -> {
+        winners -> {
           fetching = false;
           if (indexManager.index() == index) {
-            if (step.stretch().endSeq() >= state.watermark()) {
+            if (winners.endSeq() >= state.watermark()) {
               caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
               learnedUntilMillis = context.now() + context.host().patience().millis(LEARNED_MILLIS);
             }
-            indexManager.work(index, open -> absorb(open, step));
+            indexManager.work(index, open -> open.adopt(winners));
           }
           onChange.run();
         },
@@ -402,14 +402,5 @@ final class Shard {
           fetching = false;
           fetchAfterMillis = context.now() + RETRY_MILLIS;
         });
-  }
-
-  private static void absorb(KeyIndex index, CatchUp.Step step) {
-    if (step.winnersOnly()) {
-      index.adopt(step.stretch());
-    } else {
-      index.judge(step.stretch().pieces(), _ -> {});
-      index.advance(step.stretch().endSeq());
-    }
   }
 }

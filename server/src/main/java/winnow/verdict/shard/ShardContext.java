@@ -46,15 +46,19 @@ record ShardContext(
    * last.
    */
   List<Integer> byPromise(LedgerState state, List<Integer> nodes) {
+    return byPromise(state, nodes, self());
+  }
+
+  /** The order that another node would choose, if the same nodes seem up to it. */
+  List<Integer> byPromise(LedgerState state, List<Integer> nodes, int asker) {
     List<Integer> near = new ArrayList<>(nodes.size());
     List<Integer> far = new ArrayList<>();
     for (int i = 0; i < nodes.size(); i++) {
-      int node = nodes.get((i + self()) % nodes.size());
+      int node = nodes.get((i + asker) % nodes.size());
       (seemsUp(state, node) ? near : far).add(node);
     }
     near.sort(
-        Comparator.comparing((Integer node) -> node != self())
-            .thenComparing(state.cluster()::lags));
+        Comparator.comparing((Integer node) -> node != asker).thenComparing(state.cluster()::lags));
     near.addAll(far);
     return near;
   }

@@ -50,7 +50,12 @@ class KeyReaderTest {
       for (long seq = 0; seq < rows; ) {
         Span rest = new Span(1, 1, List.of(0), false, seq, rows);
         Stretch step =
-            reader.read(LedgerState.EMPTY, rest, new HashRange(0, KeyMap.HASH_SPACE), maxBytes);
+            reader.read(
+                LedgerState.EMPTY,
+                rest,
+                new HashRange(0, KeyMap.HASH_SPACE),
+                maxBytes,
+                new SharedKeys(0));
         assertThat(step.endSeq()).isGreaterThan(seq);
         assertThat(step.pieces().stream().mapToLong(KeyPiece::sizeBytes).sum())
             .isLessThan(3 * maxBytes + KeyEncoding.MAX_KEY_BYTES);
