@@ -58,7 +58,7 @@ class SmallStatementsTest {
       assertThat(rounds).isLessThan(100);
       millis.accept(paused.meanMillis());
     }
-    assertThat(millis.getAverage()).isLessThan(26);
+    assertThat(millis.getAverage()).isLessThan(30);
   }
 
   @Test

@@ -179,18 +179,6 @@ class SequencerTest {
   }
 
   @Test
-  void rowsBehindAnOpenRoundWaitForCompanyUnlessAClientAwaitsThem() {
-    cut(extent, 2);
-    cut(extent, 4);
-    world.runFor(3);
-    assertThat(state().order().tail()).hasSize(1);
-
-    Sequencer.hurry(world.member(2).host(), world.member(2).ledger(), 4);
-    world.runFor(8);
-    assertThat(state().order().tail()).isEmpty();
-  }
-
-  @Test
   void aLoneWriteGetsItsOwnRound() {
     cut(extent, 10);
     reports.get(1).submit(new Report.Verdict(1, 0, 0, HALF, 10, new RoaringBitmap()));

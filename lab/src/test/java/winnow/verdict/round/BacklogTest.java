@@ -197,6 +197,28 @@ class BacklogTest {
   }
 
   @Test
+  void rowsBehindAnOpenRoundWaitForCompanyUnlessAClientAwaitsThem() {
+    busyUntilMillis = 8_000;
+    World world = new World(1, new Settings(Map.of()), this::start);
+    var node = world.addNodes(1).getFirst();
+    Ledger ledger = node.ledger();
+    Table table = createTable(world, ledger);
+    for (long seq = 1; ledger.state().order().tail().isEmpty(); seq++) {
+      assertThat(seq).isLessThan(5);
+      var _ = ingest.write(0, table, Batch.of(LongColumn.of(seq)));
+      while (ledger.state().order().numbered() < seq) {
+        world.runFor(1);
+      }
+    }
+    world.runFor(2);
+    assertThat(ledger.state().order().tail()).hasSize(1);
+
+    Sequencer.hurry(node.host(), ledger, ledger.state().order().numbered());
+    world.runFor(5);
+    assertThat(ledger.state().order().tail()).isEmpty();
+  }
+
+  @Test
   void theSmallestWindowStillNumbersRows() {
     World world = new World(1, new Settings(Map.of("order.windowRows", "1")), this::start);
     Ledger ledger = world.addNodes(1).getFirst().ledger();
