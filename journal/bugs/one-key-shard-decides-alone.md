@@ -18,15 +18,15 @@ A time limit on the second answer was not chosen, since a faulty copy may well b
 **Cost.** A round takes as long as each range's second fastest copy.
 The wait at first had no end, which [stopped healthy clusters](second-copy-holds-the-watermark.md).
 
-**Still open.** While only one copy of a range can answer, its wrong verdict is committed. Waiting for a second would stop the watermark meanwhile.
-`WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` shows it. A copy now [checks its filter and new entries](bad-memory-hides-a-key.md), but that does not cover a verdict that goes wrong after the search.
-These other checks were weighed, and not built:
+**A lone copy.** While only one copy answered, its verdict was at first committed unchecked, so the times that excuse its siblings decided safety.
+Now it counts only after a [recheck](../../docs/judging.md#when-one-copy-is-left). That had been dismissed, since two passes use the same memory and a duplicate that is called new names no row to compare.
+But the second pass can read the keys anew, do without the filter and the maxima, and take each key's earliest record, which finds such a duplicate.
+`WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` and `LoneCopyTest` show it. While a range has one copy, its keys are read and sought twice, and each loser costs a read of a raw row. That was not timed.
 
-| Check | Why it does not close the gap |
-|---|---|
-| Judge the round twice | Both passes use the same memory. |
-| Have another node compare each loser with its winner's raw row | It would save unique rows, and pass that test. But a duplicate that is called new names no row to compare. |
-| Search the raw rows for each new key | That is a rebuild of the range, which reads every table's keys and breaks the 5 s. |
+**Still open.** If a key was spoiled in an earlier round before its checksum was taken, the index lacks it, and both passes call its duplicate new. `LoneCopyTest.aDuplicateIsExcludedThough…` shows it.
+Take one history in which row 1 had key A and was indexed as B, and another in which it had key B. The index and the ledger are the same in both, and a row with key A must lose only in the first.
+Only a second index, or a reading of all raw keys, tells them apart. The latter is a rebuild, which stops service while F nodes are down.
+Not tried: F + 2 copies of each range, or a digest by which siblings compare their indexes while they still run. A lone copy's supersessions are not rechecked either.
 
 With all fixes up to b661075b, `winnow bench --rate 3M --keys random --rows 90M` shows no cost beyond its noise. The versions took turns on 32 cores, and every checked answer was right.
 

@@ -24,15 +24,17 @@ A twentieth of the keys took 106 entries a second for 100,000 rows a second on f
 A connection that awaits each statement is that much slower there. Three real nodes on three busy cores loaded 195,000 rows a second against 209,000, in one run each, which is within the noise.
 The top rate of a quiet machine was not measured, and probably falls.
 
-**Open.** An early answer is still a forecast, and two are left in clusters of up to 16 nodes.
+**The rest.** That fix left two forecasts in clusters of up to 16 nodes: for a node's only feed, and for small writes. Only tests of speed had demanded them, and no promise.
+Now every write is acknowledged once it is readable. The estimates went, with `order.backlogWidening`, the leader's early news of verdicts, and the rounds of 80 ms that every writer would now wait for.
+`BacklogTest.aLoneFeedThatTurns…` and `aSmallStatementJustBefore…` failed before.
 
-- A node's only feed keeps the old limit while its keys are new, as `ReplaysTest` demands. If it turns to old keys on shards that judge under 10,000 a second, its first such rows are late.
-  `BacklogTest.aLoneFeedThatTurns…` shows it.
-- Small writes are answered before their round, as `SmallStatementsTest` demands. Those of the last moment before the shards all but stop are late. `BacklogTest.aSmallStatementJustBefore…` shows it.
+| On five simulated nodes | Earlier limit of `SmallStatementsTest` | Now |
+|---|---|---|
+| A single row, among 200 feeds | 11.1 ms | 28 ms |
+| Their rounds a second | 30 | 87 |
+| 50 rows, among 400 feeds | 18 ms | 32 ms |
 
-Both end if `Acknowledgements` never answers early, at the cost of a round for each statement.
-
-**Cost on the main job.** `winnow bench --rate 3M --keys random --rows 90M` on 32 cores, three times each in turn, with all other fixes up to 07b24d1c. Every answer was right.
+**Cost of the first fix on the main job.** `winnow bench --rate 3M --keys random --rows 90M` on 32 cores, three times each in turn, with all other fixes up to 07b24d1c. Every answer was right.
 
 | | Million rows a second | Processor seconds | Rate held |
 |---|---|---|---|
