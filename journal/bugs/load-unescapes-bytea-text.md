@@ -6,6 +6,9 @@
 
 **Cause.** The loader handed the text to the server's reader, which knows PostgreSQL's escapes.
 
-**Fix.** It doubles the backslashes. The first attempt missed the quicker way that rows after the 10,000th take.
+**Fix.** It refuses such a value, which has two readings.
 
-**Test.** `KeySpellingsTest.aBackslashInTheTextOfAByteaIsAByte`, seen failing. **Cost.** Such a key that 0.6.0 loaded differs from its resend. The changelog says so.
+**Failed attempts.** The first doubled the backslashes, and missed the quicker way that rows after the 10,000th take. With that mended, the tester of the feed fixes (a model) showed that a file
+which was loaded and then resent by COPY, over HTTP or by 0.6.0 counted twice.
+
+**Test.** `KeySpellingsTest.aBackslashInTheTextOfAByteaIsRefused`. **Cost.** Such files need hexadecimal, or COPY.

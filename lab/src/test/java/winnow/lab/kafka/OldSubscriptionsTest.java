@@ -136,6 +136,30 @@ class OldSubscriptionsTest {
   }
 
   @Test
+  void aSecondRetryTakesWhatAnEarlierSubscriptionTookToo(@TempDir Path dir) throws Exception {
+    try (EmbeddedNode node = EmbeddedNode.start(dir);
+        Connection db = node.connect(0)) {
+      broker.createTopic("redone", 1);
+      send("redone", "{\"id\":1,\"fee\":1}");
+      subscribe(db, "redone", "consumers 1");
+      await(() -> number(db, "SELECT count(*) FROM redone_rejected"), 1L);
+      retry(db, "redone");
+      execute(db, "DROP SUBSCRIPTION redone; DROP TABLE redone");
+      subscribe(db, "redone", "enabled false");
+      Subscription made = Subscription.all(node.ledger().state().catalog()).getFirst();
+      // As 0.6.0 stored it after a retry.
+      node.ledger().propose(made.with("first_seq", null).with("retry", "1").storeOptions()).get();
+
+      retry(db, "redone");
+
+      List<String> taken = rows(db, "SELECT id FROM redone");
+      execute(db, "DROP SUBSCRIPTION redone");
+      KnownBug.shows(
+          "retried rows", () -> assertThat(taken).as("retried rows").containsExactly("1"));
+    }
+  }
+
+  @Test
   @Order(Integer.MAX_VALUE)
   void aRunningSubscriptionGainsItsChecksWhenTheUpgradeIsFinalized() throws Exception {
     try (Connection db = unfinalized.connect(0)) {

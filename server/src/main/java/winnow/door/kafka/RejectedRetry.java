@@ -42,7 +42,7 @@ final class RejectedRetry {
   static final String PREFIX = "kafka-retried/";
 
   private static final String DOUBTFUL =
-      "it lies before this subscription's start, and an earlier one of that name may have rejected"
+      "its offset lies before this subscription's first start, and an earlier one of that name may have rejected"
           + " it. To store it, send it again, or subscribe with a start_offset that covers it";
 
   private final Sessions sessions;

@@ -200,8 +200,10 @@ final class RowEncoder {
       Numbers.requireExact(cell, given, field.type());
     }
     String value = asItIs ? cell : cell.strip();
-    if (kind == Kind.BYTEA && asItIs) {
-      value = value.replace("\\", "\\\\");
+    if (kind == Kind.BYTEA && asItIs && value.contains("\\")) {
+      throw Problems.of(
+          "a backslash in a bytea could be a byte, or begin one of PostgreSQL's escapes",
+          "Write the value in hexadecimal, or send a file with such escapes by COPY.");
     } else if (kind.isTime()) {
       value = Dates.clean(value, kind, reading);
     } else if (kind.isNumber()) {

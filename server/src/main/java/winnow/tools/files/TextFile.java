@@ -142,7 +142,7 @@ final class TextFile {
     if (json && ONE_JSON_ARRAY.matcher(first).lookingAt()) {
       return whole.json(reading.footerLines(), reading, table);
     }
-    boolean endInDoubt = mayBeCut && !json && reading.skipFooter == null && !reading.allRows;
+    boolean endInDoubt = mayBeCut && !json && reading.skipFooter == null;
     TextFile text =
         new TextFile(
             whole.file,

@@ -2,6 +2,7 @@ package winnow.tools.files;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import java.nio.file.Files;
@@ -20,19 +21,22 @@ class KeySpellingsTest {
   /** Past the first rows, which are read in another way than the rest. */
   private static final int MANY = 12_000;
 
-  /** COPY halves the backslashes, and the reader of a bytea halves them again. */
   @ParameterizedTest
-  @ValueSource(strings = {"%d\\101,x", "{\"k\":\"%d\\\\101\",\"v\":\"x\"}"})
-  void aBackslashInTheTextOfAByteaIsAByte(String line, @TempDir Path dir) throws Exception {
-    String rows = IntStream.range(0, MANY).mapToObj(line::formatted).collect(joining("\n"));
-    Path file =
-        Files.writeString(dir.resolve("file"), (line.startsWith("{") ? "" : "k,v\n") + rows + "\n");
+  @ValueSource(strings = {"%s,x", "{\"k\":\"%s\",\"v\":\"x\"}"})
+  void aBackslashInTheTextOfAByteaIsRefused(String line, @TempDir Path dir) throws Exception {
+    for (int before : List.of(1, MANY)) {
+      String rows =
+          IntStream.range(0, before)
+              .mapToObj(line::formatted)
+              .collect(joining("\n", line.startsWith("{") ? "" : "k,v\n", "\n"));
+      Path file =
+          Files.writeString(
+              dir.resolve("file"),
+              rows + line.formatted("1\\\\101") + "\n" + line.formatted(MANY) + "\n");
 
-    assertThat(DryRuns.rows(SmallFiles.table(Type.BYTEA, Type.TEXT), "", file))
-        .hasSize(MANY)
-        .filteredOn(row -> !row.matches("\\d+\\\\{4}101\\|x"))
-        .size()
-        .isZero();
+      assertThatThrownBy(() -> DryRuns.rows(SmallFiles.table(Type.BYTEA, Type.TEXT), "", file))
+          .hasMessageContaining("backslash in a bytea");
+    }
   }
 
   /** pyarrow wrote the file, with a column of {@code time64}. */

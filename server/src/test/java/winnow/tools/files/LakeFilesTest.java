@@ -180,8 +180,10 @@ class LakeFilesTest {
   @Test
   void aPipeThatEndsInsideALineIsInDoubt() throws Exception {
     String cut = "id,month\n1,11\n2,12\n3,1";
-    assertThatThrownBy(() -> DryRuns.summary(TRADES, "", pipeOf(write("cut", cut))))
-        .hasMessageContaining("may have been cut");
+    for (String option : List.of("", "--all-rows")) {
+      assertThatThrownBy(() -> DryRuns.summary(TRADES, option, pipeOf(write("cut" + option, cut))))
+          .hasMessageContaining("may have been cut");
+    }
     assertThat(DryRuns.rows(TRADES, "--skip-footer=0", pipeOf(write("meant", cut)))).hasSize(3);
     assertThat(DryRuns.rows(TRADES, "", pipeOf(write("whole", cut + "\n")))).hasSize(3);
     assertThat(DryRuns.rows(TRADES, "", pipeOf(write("json", "{\"id\":1}")))).hasSize(1);
