@@ -23,10 +23,7 @@ class FullDisksTest {
   void rowsCanBeExpiredToMakeRoom() throws Exception {
     try (EmbeddedNode node = start();
         Connection db = node.connect(0)) {
-      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
-      Sql.execute(db, "INSERT INTO t VALUES (1)");
-      await(db, "SELECT count(*) FROM t", 1);
-      fill(db);
+      storeOneRowAndFill(db);
 
       Sql.execute(db, "ALTER TABLE t EXPIRE BEFORE 1");
 
@@ -40,10 +37,7 @@ class FullDisksTest {
   void expiredRowsOfALogLeaveAFullDisk() throws Exception {
     try (EmbeddedNode node = start();
         Connection db = node.connect(0)) {
-      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
-      Sql.execute(db, "INSERT INTO t VALUES (1)");
-      await(db, "SELECT count(*) FROM t", 1);
-      fill(db);
+      storeOneRowAndFill(db);
       // Still far below the reserve, but enough for the ledger and a segment.
       freeBytes = 100 << 20;
 
@@ -99,6 +93,13 @@ class FullDisksTest {
   private EmbeddedNode start() throws Exception {
     return EmbeddedNode.startWithFreeBytes(
         dir, () -> freeBytes, Map.of("expiry.graceMillis", "100"));
+  }
+
+  private void storeOneRowAndFill(Connection db) throws Exception {
+    Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
+    Sql.execute(db, "INSERT INTO t VALUES (1)");
+    await(db, "SELECT count(*) FROM t", 1);
+    fill(db);
   }
 
   private void fill(Connection db) throws Exception {

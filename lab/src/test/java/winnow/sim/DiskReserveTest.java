@@ -143,6 +143,24 @@ class DiskReserveTest {
   }
 
   @Test
+  void aPausedCopyThatIsFarBehindGoesOnOnceItIsTheLast() {
+    KeyedTable t = withThreeCopiesOn(6);
+    List<Integer> copies = t.state().keyMap().ranges().getFirst().copies();
+    t.world.nodes().forEach(node -> node.disk().setFreeBytes(FREE_BYTES * 5 / 8));
+    t.world.member(copies.getFirst()).disk().setFreeBytes(FREE_BYTES / 5);
+    t.world.runFor(3_000);
+    for (long part = 0; part < 3; part++) {
+      t.write(part * KEYS, (part + 1) * KEYS, 2);
+    }
+
+    copies.stream().skip(1).forEach(node -> t.world.member(node).kill());
+    t.world.runFor(10_000);
+    t.write(3 * KEYS - 100, 3 * KEYS + 100, 3);
+
+    assertThat(t.winners()).containsEntry(3L * KEYS - 1, 2L).containsEntry(3L * KEYS, 3L);
+  }
+
+  @Test
   void aSplitOfWhichOnlyOneHalfFitsWaitsForRoom() {
     KeyedTable t =
         new KeyedTable(1, 3, Map.of("store.reserveBytes", "1000", "judge.splitBytes", "50000"));

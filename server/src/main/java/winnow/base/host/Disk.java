@@ -50,6 +50,11 @@ public interface Disk {
 
   long freeBytes();
 
+  /** The size of its files, counted only until it is enough. 0 if it cannot tell. */
+  default long usedBytes(long enoughBytes) {
+    return 0;
+  }
+
   /**
    * Says whether large files should wait while the disk is congested, so that feeds' fsyncs stay
    * quick. They then fall behind, so the caller must end it in time.

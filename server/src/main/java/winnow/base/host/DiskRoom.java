@@ -52,6 +52,7 @@ public final class DiskRoom {
   private final long reserveBytes;
   private final AtomicLong unmeasuredBytes = new AtomicLong();
   private final Refusal keyRange = new Refusal();
+  private final Refusal shardRewrite = new Refusal();
   private volatile long freeBytes;
   private volatile boolean full;
   private long claimedBytes;
@@ -63,7 +64,10 @@ public final class DiskRoom {
   }
 
   public static DiskRoom of(Disk disk, Settings settings) {
-    long share = Math.clamp(disk.freeBytes() / 8, LEAST_RESERVE_BYTES, MOST_RESERVE_BYTES);
+    long free = disk.freeBytes();
+    // The node's own files count, so that a restart on a disk that it has filled changes nothing.
+    long whole = free + disk.usedBytes(8 * MOST_RESERVE_BYTES - free);
+    long share = Math.clamp(whole / 8, LEAST_RESERVE_BYTES, MOST_RESERVE_BYTES);
     return new DiskRoom(disk::freeBytes, settings.getLong(Setting.STORE_RESERVE_BYTES, share));
   }
 
@@ -118,6 +122,15 @@ public final class DiskRoom {
   /** Of the last copy of a key range that did not fit. */
   public Refusal keyRangeRefusal() {
     return keyRange;
+  }
+
+  /** Of the last rewrite of a key shard that did not fit. */
+  public Refusal shardRewriteRefusal() {
+    return shardRewrite;
+  }
+
+  public boolean refusesKeyRanges(long nowMillis) {
+    return keyRange.stands(nowMillis) || shardRewrite.stands(nowMillis);
   }
 
   /** Measures again once enough has been written to matter. */

@@ -1,5 +1,6 @@
 package winnow.base.host;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -96,6 +98,18 @@ public final class LocalDisk implements Disk {
   @Override
   public long freeBytes() {
     return files.watched(root.toFile()::getUsableSpace);
+  }
+
+  @Override
+  public long usedBytes(long enoughBytes) {
+    Iterator<File> all =
+        com.google.common.io.Files.fileTraverser().breadthFirst(root.toFile()).iterator();
+    long bytes = 0;
+    while (bytes < enoughBytes && all.hasNext()) {
+      File one = all.next();
+      bytes += one.isFile() ? one.length() : 0;
+    }
+    return bytes;
   }
 
   @Override

@@ -44,7 +44,7 @@ public final class Sessions {
   private final ClientMemory memory;
   private final Backends backends;
   private final DiskThreads spoolThreads;
-  private final long spoolKeepsFreeBytes;
+  private final DiskRoom spoolRoom;
   private final ScheduledThreadPoolExecutor timers;
   private final Counter statements;
   private final PastCatalogs pastCatalogs = new PastCatalogs();
@@ -66,8 +66,7 @@ public final class Sessions {
             HeapShare.STATEMENTS.of(host));
     backends = new Backends(host, ledger);
     spoolThreads = new DiskThreads(host.disk(), "spool");
-    this.spoolKeepsFreeBytes =
-        DiskRoom.of(host.disk(), host.settings()).keptBytes(DiskRoom.Use.COPY);
+    this.spoolRoom = DiskRoom.of(host.disk(), host.settings());
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
     timers.setRemoveOnCancelPolicy(true);
@@ -124,7 +123,7 @@ public final class Sessions {
   }
 
   public Spool newSpool() {
-    return new Spool(host.disk(), spoolThreads, spoolKeepsFreeBytes);
+    return new Spool(host.disk(), spoolThreads, spoolRoom);
   }
 
   public Ledger ledger() {

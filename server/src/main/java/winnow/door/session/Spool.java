@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.DiskThreads;
 import winnow.base.row.Checksum;
 import winnow.base.row.SqlState;
@@ -16,7 +17,9 @@ import winnow.base.row.WinnowException;
 public final class Spool implements AutoCloseable {
   private static final String FOLDER = "spool";
   private static final long RESERVED_BYTES = 1L << 30;
-  private static final long FREE_CHECK_BYTES = 32 << 20;
+
+  /** Up to this size it may go as far as new keys, so that a full node still passes rows on. */
+  private static final long SMALL_BYTES = 32 << 20;
 
   /** A file of up to this size is likely to be gone before the system would write it out. */
   private static final long SHORT_LIVED_BYTES = 64 << 20;
@@ -26,14 +29,13 @@ public final class Spool implements AutoCloseable {
   private final Disk disk;
   private final DiskThreads threads;
   private final DiskFile file;
-  private final long keepFreeBytes;
+  private final DiskRoom room;
   private long size;
-  private long checkedUpTo = FREE_CHECK_BYTES;
 
   public record Piece(long position, int length, int checksum) {}
 
-  Spool(Disk disk, DiskThreads threads, long keepFreeBytes) {
-    this.keepFreeBytes = Math.max(RESERVED_BYTES, keepFreeBytes);
+  Spool(Disk disk, DiskThreads threads, DiskRoom room) {
+    this.room = room;
     this.disk = disk;
     this.threads = threads;
     file = threads.call(Spool::isStopped, () -> create(disk), DiskFile::close);
@@ -59,14 +61,15 @@ public final class Spool implements AutoCloseable {
   }
 
   public Piece write(byte[] bytes, int length) {
-    if (size + length > checkedUpTo) {
-      checkedUpTo = size + length + FREE_CHECK_BYTES;
-      if (threads.call(Spool::isStopped, disk::freeBytes, _ -> {}) < keepFreeBytes) {
-        throw new WinnowException(
-            SqlState.DISK_FULL,
-            "this node's disk has no room to hold the statement's rows",
-            "Send smaller statements, or use another node.");
-      }
+    long keptBytes =
+        size + length <= SMALL_BYTES
+            ? room.keptBytes(DiskRoom.Use.KEYS)
+            : Math.max(RESERVED_BYTES, room.keptBytes(DiskRoom.Use.COPY));
+    if (threads.call(Spool::isStopped, disk::freeBytes, _ -> {}) - length < keptBytes) {
+      throw new WinnowException(
+          SqlState.DISK_FULL,
+          "this node's disk has no room to hold the statement's rows",
+          "Send smaller statements, or use another node.");
     }
     Piece piece = new Piece(size, length, Checksum.of(bytes, 0, length));
     // A write that nobody waits for any more may still happen, so its place is never used again.

@@ -198,7 +198,7 @@ public final class DiskHealth {
     if (!room.allows(Use.COPY) || refusedCopy.stands(host.nowMillis())) {
       return Lack.COPIES;
     }
-    return room.keyRangeRefusal().stands(host.nowMillis()) ? Lack.KEY_RANGES : null;
+    return room.refusesKeyRanges(host.nowMillis()) ? Lack.KEY_RANGES : null;
   }
 
   private void propose(MemberCommand change) {

@@ -70,7 +70,7 @@ final class ShardRoom {
     rewriteBytes = bytes;
     boolean fits = room.fits(Use.REWRITE, bytes);
     if (!fits) {
-      room.keyRangeRefusal().note(Use.REWRITE, bytes, context.now());
+      room.shardRewriteRefusal().note(Use.REWRITE, bytes, context.now());
     }
     return fits && !abandonedRewrite.stands(context.now()) && hasMeasuredAgain(shard);
   }
@@ -88,14 +88,16 @@ final class ShardRoom {
 
   /**
    * A range's last copies never pause, since nothing expires while the watermark stands. Writers
-   * refuse rows instead. But one that the others have left far behind is of no help.
+   * refuse rows instead. But one that the others have left far behind is of no help while they run.
    */
   private boolean canBeSpared(LedgerState state, Shard shard) {
     KeyMap.Range range = state.keyMap().exactly(shard.name.range().from(), shard.name.range().to());
-    long others =
-        range == null ? 0 : range.copies().stream().filter(node -> standsIn(state, node)).count();
+    List<Integer> copies = range == null ? List.of() : range.copies();
+    long others = copies.stream().filter(node -> standsIn(state, node)).count();
+    boolean othersGoOn =
+        others > 0 || (copies.size() > 1 && copies.stream().allMatch(state.cluster()::isUp));
     return others >= (room.allows(Use.NEEDED_KEYS) ? 2 : 1)
-        || (shard.isPaused() && shard.isFarBehind(state));
+        || (othersGoOn && shard.isPaused() && shard.isFarBehind(state));
   }
 
   private boolean standsIn(LedgerState state, int node) {
