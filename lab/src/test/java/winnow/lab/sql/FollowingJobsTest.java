@@ -167,8 +167,9 @@ class FollowingJobsTest {
     execute(admin, view.replace(" v ", " w ") + "id < 0");
     try (Connection member = memberWhoReads("v, w")) {
       for (int id : new int[] {1, 7}) {
-        String query = "SELECT id FROM v WHERE seq >= (SELECT count(*) FROM v WHERE id = %d)";
-        assertThat(rows(member, query.formatted(id))).containsExactly("2");
+        String query =
+            "SELECT id FROM v WHERE seq >= (SELECT count(*) FROM v WHERE id = " + id + ")";
+        assertThat(rows(member, query)).containsExactly("2");
       }
       refused("22023", member, "SELECT id FROM w WHERE seq >= total::numeric(2, 1)");
       refused("22023", member, "SELECT id FROM w WHERE seq >= total::numeric(2, 2)");
