@@ -112,6 +112,24 @@ class InterruptedRestoreTest {
     }
   }
 
+  @Test
+  void halfARestoreIsNotTakenForThatOfAnAncestor() throws Exception {
+    Path later = dir.resolve("later");
+    try (ProcessCluster heir = ProcessCluster.start(dir.resolve("heir"), 1)) {
+      assertThat(run(heir, "restore", backup)).endsWith("exit 0");
+      assertThat(run(heir, "backup", later)).endsWith("exit 0");
+    }
+    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
+        BackupCrew crew = Commands.crew(fresh, stoppingAfter("restore_behind"))) {
+      assertThatThrownBy(
+              () -> new Restore(later, List.of(), NOWHERE).into(crew, null, new Progress(NOWHERE)))
+          .hasMessage("stopped");
+
+      assertThat(run(fresh, "restore", backup)).contains("a part of another backup", "exit 1");
+      assertThat(run(fresh, "restore", later)).contains("b: 4 winners", "exit 0");
+    }
+  }
+
   private static String working() throws SQLException {
     String newest =
         "SELECT table_name FROM sys.columns WHERE table_name LIKE 'restoring%' ORDER BY table_id DESC";
@@ -120,13 +138,16 @@ class InterruptedRestoreTest {
 
   private static void stopAfter(
       String statement, ProcessCluster into, List<String> tables, String as) {
-    Meddling stop =
-        new Meddling(
-            statement,
-            () -> {
-              throw new SQLException("stopped", "57014");
-            });
-    assertThatThrownBy(() -> restore(stop, into, tables, as)).hasMessage("stopped");
+    assertThatThrownBy(() -> restore(stoppingAfter(statement), into, tables, as))
+        .hasMessage("stopped");
+  }
+
+  private static Meddling stoppingAfter(String statement) {
+    return new Meddling(
+        statement,
+        () -> {
+          throw new SQLException("stopped", "57014");
+        });
   }
 
   private static void restore(

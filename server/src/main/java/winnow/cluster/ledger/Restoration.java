@@ -53,8 +53,9 @@ public final class Restoration {
     return catalog.properties().get(RUNNING);
   }
 
+  /** While a restore runs, the mark may be that of its backup's cluster. */
   public static boolean hasFinished(Catalog catalog, String backup) {
-    return backup.equals(catalog.properties().get(FINISHED));
+    return running(catalog) == null && backup.equals(catalog.properties().get(FINISHED));
   }
 
   public static long unusedNumbers(Catalog catalog) {
