@@ -152,6 +152,19 @@ class VerifyTest {
   }
 
   @Test
+  void aResumedAuditOfAllTablesCoversThoseThatWereMadeSince(@TempDir Path dir) throws Exception {
+    var state = new VerifyCommand.State(List.of(), "100%", plan("100%"), Map.of());
+    Path file = dir.resolve("audit");
+    Files.write(file, new Envelope<>("audit", 1, VerifyCommand.State.class).seal(state));
+    execute(db, "CREATE TABLE later (k int PRIMARY KEY)");
+    try {
+      assertThat(verify("--resume=" + file)).contains("later at watermark").doesNotContain("exit");
+    } finally {
+      execute(db, "DROP TABLE later");
+    }
+  }
+
+  @Test
   void aTableThatIsRenamedWhileTheAuditIsPlannedIsNotLeftOut() throws SQLException {
     Meddling rename =
         new Meddling("sys.columns", () -> execute(db, "ALTER TABLE \"Odd\" RENAME TO even"));

@@ -123,8 +123,8 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
   }
 
   /**
-   * This plan, unless some table has lost its name since. Then the tables that it no longer covers
-   * are planned anew, for the same shares.
+   * This plan for today's tables. Those that were made or renamed since are planned anew, for the
+   * same shares.
    */
   VerifyPlan updated(Connection open, List<String> names) throws SQLException {
     List<Subject> current = new ArrayList<>();
@@ -140,7 +140,7 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
                 : table);
       }
     }
-    return current.containsAll(tables) ? this : new VerifyPlan(cluster, from, to, current);
+    return new VerifyPlan(cluster, from, to, current);
   }
 
   /** An audit allows for keys that are forgotten meanwhile, which the first level never refuses. */
