@@ -17,6 +17,7 @@ import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Spans;
 import winnow.door.copy.Conversions.Bench;
 import winnow.rows.store.LogBlock;
 
@@ -47,6 +48,7 @@ public final class CopyReader implements Batches {
   private int end;
   private boolean last;
   private boolean checksHeaders;
+  private PointCheck points = new PointCheck(false);
 
   /** The buffers that other threads have been given to read, oldest first. */
   private final Deque<byte[]> lent = new ArrayDeque<>();
@@ -69,6 +71,11 @@ public final class CopyReader implements Batches {
    */
   public CopyReader checkingHeaders() {
     checksHeaders = true;
+    return this;
+  }
+
+  public CopyReader checking(PointCheck points) {
+    this.points = points;
     return this;
   }
 
@@ -124,12 +131,28 @@ public final class CopyReader implements Batches {
         throw target.locate(malformed, lines.line(), null);
       }
       if (cells.rows > 0 || last) {
+        checkPoints(cells);
         return cells.rows > 0;
       }
       if (end - start == capacity()) {
         beforeFailing.run();
       }
       fill(lines.line());
+    }
+  }
+
+  private void checkPoints(Cells cells) {
+    for (int column = 0; column < target.width() && !points.isKnown(); column++) {
+      boolean isNumber = target.field(column).type().kind().isNumber();
+      for (int row = 0; isNumber && row < cells.rows; row++) {
+        long span = cells.columns[column][row];
+        if (span != Spans.NULL) {
+          points.weigh(buffer, Spans.from(span), Spans.to(span), cells.lines[row]);
+        }
+      }
+    }
+    if (cells.rows == 0) {
+      points.requireKnown(target);
     }
   }
 

@@ -56,7 +56,8 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         yield FieldRows.ofJson(exchange.body(), mapping, target, zone, memory);
       }
       case "text/csv", "text/tab-separated-values" -> {
-        if (!Set.of("round", "keys_are_numbers").containsAll(mappingOptions.keySet())) {
+        if (!Set.of("round", "keys_are_numbers", "decimal_mark")
+            .containsAll(mappingOptions.keySet())) {
           throw Exchange.badRequest(
               "map, where, unknown_fields, epoch and decimal_strings are for JSON rows. For CSV, winnow load has them");
         }
@@ -67,7 +68,8 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         options.putIfAbsent("delimiter", List.of(type.equals("text/csv") ? "," : "\t"));
         CopyOptions checked = CopyOptions.of(options);
         yield new CopyReader(exchange.body(), mapping.applyTo(target), checked, zone, memory)
-            .checkingHeaders();
+            .checkingHeaders()
+            .checking(mapping.pointCheck(checked));
       }
       default ->
           throw new WinnowException(

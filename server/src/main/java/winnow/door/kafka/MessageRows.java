@@ -15,6 +15,7 @@ import winnow.base.wire.ClusterLevel;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
+import winnow.door.copy.PointCheck;
 import winnow.door.copy.RowScanner;
 import winnow.door.copy.Target;
 import winnow.door.message.FieldNode;
@@ -33,6 +34,7 @@ final class MessageRows {
   private final ClientMemory memory;
   private final CopyOptions csv;
   private final RowScanner scanner;
+  private final PointCheck points;
 
   /** Whether the messages are lines that COPY can read as they are. */
   private final boolean plainCsv;
@@ -46,6 +48,7 @@ final class MessageRows {
     Mapping mapping = subscription.mapping();
     csv = subscription.format().csvOptions();
     scanner = new RowScanner(csv);
+    points = mapping.pointCheck(csv);
     plainCsv = subscription.format().isCsv() && mapping.isByName() && mapping.epoch() == null;
   }
 
@@ -55,9 +58,11 @@ final class MessageRows {
   }
 
   Batches read(List<KafkaMessage> messages, Target target, ZoneId zone) {
+    points.forgetDoubt();
     if (plainCsv) {
       return new CopyReader(
-          lines(messages)::read, subscription.mapping().applyTo(target), csv, zone, memory);
+              lines(messages)::read, subscription.mapping().applyTo(target), csv, zone, memory)
+          .checking(points);
     }
     int level = ClusterLevel.current();
     if (decoding == null || decoding.level != level || !decoding.table.equals(target.table())) {
@@ -75,10 +80,11 @@ final class MessageRows {
               subscription.format().decoder(root, subscription.columns()));
     }
     return new FieldRows(
-        new MessageFields(messages, decoding.decoder, decoding.root, decoding.table),
-        decoding.root,
-        target,
-        zone);
+            new MessageFields(messages, decoding.decoder, decoding.root, decoding.table),
+            decoding.root,
+            target,
+            zone)
+        .checking(points);
   }
 
   private static ByteArrayInputStream lines(List<KafkaMessage> messages) {

@@ -20,6 +20,7 @@ import winnow.door.copy.ByteSource;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.KeyCheck;
 import winnow.door.copy.OpenRows;
+import winnow.door.copy.PointCheck;
 import winnow.door.copy.SourceStream;
 import winnow.door.copy.Target;
 import winnow.door.message.FieldValues.Held;
@@ -41,6 +42,7 @@ public final class FieldRows implements Batches {
   private @Nullable PaidStream body;
   private long[] lines = new long[16];
   private long leftOut;
+  private PointCheck points = new PointCheck(false);
 
   /** The source's slots are the positions of the table's columns. */
   public FieldRows(FieldReader source, FieldNode root, Target target, ZoneId zone) {
@@ -68,6 +70,11 @@ public final class FieldRows implements Batches {
     return rows;
   }
 
+  public FieldRows checking(PointCheck points) {
+    this.points = points;
+    return this;
+  }
+
   /** How many rows so far did not meet the mapping's conditions. */
   public long leftOut() {
     return leftOut;
@@ -84,6 +91,7 @@ public final class FieldRows implements Batches {
       }
     }
     if (open.rows == 0) {
+      points.requireKnown(target);
       return null;
     }
     root.requireKnownNumbers();
@@ -142,6 +150,7 @@ public final class FieldRows implements Batches {
       KeyCheck key = keyChecks[slot];
       if (kinds[slot].isNumber()) {
         values.weighQuotes(slot, key != null);
+        points.weigh(values.bytes(), values.from(slot), values.to(slot), source.line());
       }
       if (key != null) {
         requireKey(slot, key);

@@ -15,6 +15,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.copy.CopyOptions;
+import winnow.door.copy.PointCheck;
 import winnow.door.copy.Target;
 
 /**
@@ -27,6 +29,7 @@ import winnow.door.copy.Target;
  * @param skipIsStated whether the user said what becomes of unknown fields, and no default did
  * @param decimalStrings whether JSON's numbers in quotes are digits, and not Base64
  * @param keysAreNumbers whether 007 and +7 are the key 7
+ * @param pointIsStated whether the user said that the decimal mark is a point
  * @param round whether a value may lose digits, as in COPY
  */
 public record Mapping(
@@ -39,6 +42,7 @@ public record Mapping(
     @Nullable Epoch epoch,
     boolean decimalStrings,
     boolean keysAreNumbers,
+    boolean pointIsStated,
     boolean round) {
   public static final Set<String> OPTIONS =
       Set.of(
@@ -46,6 +50,7 @@ public record Mapping(
           "where",
           "unknown_fields",
           "epoch",
+          "decimal_mark",
           "decimal_strings",
           "keys_are_numbers",
           "round");
@@ -96,6 +101,9 @@ public record Mapping(
     if (optional.contains(rest)) {
       optional.add(new FieldPath(restNames, false));
     }
+    require(
+        options.getOrDefault("decimal_mark", ".").equals("."),
+        "decimal_mark can only be a point. For commas, use winnow load");
     return new Mapping(
         columns,
         restNames,
@@ -106,6 +114,7 @@ public record Mapping(
         epoch == null ? null : choice("epoch", epoch, Epoch.values()),
         flag(options, "decimal_strings"),
         flag(options, "keys_are_numbers"),
+        options.containsKey("decimal_mark"),
         flag(options, "round"));
   }
 
@@ -167,6 +176,10 @@ public record Mapping(
   /** Whether it takes every row, and every column by its own name. */
   public boolean isByName() {
     return fields().isEmpty();
+  }
+
+  public PointCheck pointCheck(CopyOptions csv) {
+    return new PointCheck(!pointIsStated && csv.delimiter() == ';');
   }
 
   /** The target with this mapping's rules for values and keys. */

@@ -1,12 +1,16 @@
 package winnow.tools.files;
 
+import static winnow.door.copy.DecimalMarks.WITH_COMMA;
+import static winnow.door.copy.DecimalMarks.WITH_POINT;
+import static winnow.door.copy.DecimalMarks.plainDecimals;
+
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.door.copy.DecimalMarks;
 import winnow.door.copy.Doubts;
 import winnow.door.copy.KeyCheck;
 
@@ -16,8 +20,6 @@ import winnow.door.copy.KeyCheck;
  * unasked.
  */
 final class Numbers {
-  private static final Pattern WITH_POINT = written(",", "\\.");
-  private static final Pattern WITH_COMMA = written(".", ",");
   private static final String SAY_WHICH =
       "Say --decimal-mark . or --decimal-mark , for the whole file.";
 
@@ -46,29 +48,11 @@ final class Numbers {
     this.mark = reading.decimalMark == null ? known.mark : reading.decimalMark;
   }
 
-  private static Pattern written(String separator, String mark) {
-    String groups = "[1-9]\\d{0,2}(?:[" + separator + " '\\u00a0\\u202f\\u2019]\\d{3})+";
-    return Pattern.compile("([-+\\u2212]?)(" + groups + "|\\d*)(?:" + mark + "(\\d*))?");
-  }
-
   /** Notes the mark if this number has only one reading. */
   void learn(String value) {
     if (mark == 0) {
-      mark = markOf(value);
+      mark = DecimalMarks.of(value);
     }
-  }
-
-  /** The only decimal mark that a value can be read with, or else 0. */
-  static char markOf(String value) {
-    if (value.indexOf('.') < 0 && value.indexOf(',') < 0) {
-      return 0;
-    }
-    int decimals = plainDecimals(value);
-    if (decimals >= 0 && decimals != 3) {
-      return '.';
-    }
-    boolean point = WITH_POINT.matcher(value).matches();
-    return point == WITH_COMMA.matcher(value).matches() ? 0 : point ? '.' : ',';
   }
 
   boolean hasComma() {
@@ -117,20 +101,6 @@ final class Numbers {
     return scale == Type.ANY || (decimals >= 0 && decimals <= scale)
         ? plain
         : fitted(plain, value, scale, key);
-  }
-
-  /** The digits after the point, if it has only a sign, digits and one point; else -1. */
-  private static int plainDecimals(CharSequence value) {
-    int point = -1;
-    for (int i = 0; i < value.length(); i++) {
-      char c = value.charAt(i);
-      if (c == '.' && point < 0) {
-        point = i;
-      } else if ((c < '0' || c > '9') && (c != '-' || i > 0)) {
-        return -1;
-      }
-    }
-    return point < 0 ? 0 : value.length() - point - 1;
   }
 
   private String withoutSeparators(String value) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import winnow.base.row.Table;
+import winnow.door.copy.DecimalMarks;
 import winnow.door.message.SkippedFields;
 import winnow.tools.files.Records.Line;
 import winnow.tools.files.Records.WholeRow;
@@ -153,7 +154,7 @@ final class WholeFiles {
     }
 
     void add(Value value, boolean kept) {
-      char mark = ofKeptRows == 0 && mayHaveMark(value) ? Numbers.markOf(value.text) : 0;
+      char mark = ofKeptRows == 0 && mayHaveMark(value) ? DecimalMarks.of(value.text) : 0;
       if (isSkipped(value)) {
         commaLikely |= mark == ',';
       } else if (!kept) {

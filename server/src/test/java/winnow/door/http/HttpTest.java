@@ -80,6 +80,19 @@ class HttpTest {
   }
 
   @Test
+  void refusesAPointBetweenSemicolonsThatCouldSeparateThousands() throws Exception {
+    String url = ROWS + "?delimiter=%3B";
+    String doubtful = "k;n\n1;250.000\n" + "2;7\n3;\n".repeat(20_000);
+    assertThat(post(url, doubtful, TYPE, "text/csv")).contains("thousands separator", "line 2");
+    assertThat(post(url + "&decimal_mark=,", "k;n\n", TYPE, "text/csv")).startsWith("400");
+    assertThat(node.rows()).isEmpty();
+
+    assertThat(post(url + "&decimal_mark=.", doubtful, TYPE, "text/csv")).startsWith("200");
+    assertThat(post(url, doubtful + "4;1.5", TYPE, "text/csv")).startsWith("200");
+    assertThat(post(ROWS, "k,n\n1,250.000\n", TYPE, "text/csv")).startsWith("200");
+  }
+
+  @Test
   void refusesTheHeaderOfAJoinedFile() throws Exception {
     post("/query", "CREATE TABLE deals (id text PRIMARY KEY, buyer text, seller text)");
     String first = "id,buyer,seller\nT1,ann,bob\n";

@@ -284,6 +284,7 @@ public record Subscription(
     // While 0.6.0 may run, a message must not fare differently from node to node.
     if (ClusterLevel.current() <= ClusterLevel.FIRST) {
       given.putIfAbsent("keys_are_numbers", "true");
+      given.putIfAbsent("decimal_mark", ".");
       if (!option("map", "").isBlank()) {
         given.putIfAbsent("unknown_fields", "skip");
       }

@@ -1,0 +1,14 @@
+# HTTP and Kafka stored `250.000` between semicolons as 250
+
+**Found by** a tester (a model), as a lead for HTTP. Subscriptions had the same gap.
+
+**Cause.** Only `winnow load` took semicolons for a sign of decimal commas. A number with a comma was refused, but whole thousands passed.
+
+**Fix.** `DecimalMarks` now tells every way in what a number shows. `PointCheck` refuses a body or a batch of messages at its end, unless some number can only have a decimal point. `decimal_mark` settles it.
+
+**Not chosen.** Refusing each such value by itself would refuse `12.125` beside `12.5`, which a load takes.
+
+**Cost.** A feed with semicolons and three decimals needs the option. A consumer forgets the mark when it starts anew, so without the option it can reject such a message until it has seen another. Subscriptions check only once the upgrade is finalized.
+Unlike a load, they do not look at skipped fields or left-out rows.
+
+**Tests.** `HttpTest.refusesAPointBetweenSemicolons…` and `SemicolonMessagesTest`.

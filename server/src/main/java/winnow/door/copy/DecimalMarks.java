@@ -1,0 +1,43 @@
+package winnow.door.copy;
+
+import java.util.regex.Pattern;
+
+/** How numbers are written with a decimal point, and with a decimal comma. */
+public final class DecimalMarks {
+  public static final Pattern WITH_POINT = written(",", "\\.");
+  public static final Pattern WITH_COMMA = written(".", ",");
+
+  private DecimalMarks() {}
+
+  private static Pattern written(String separator, String mark) {
+    String groups = "[1-9]\\d{0,2}(?:[" + separator + " '\\u00a0\\u202f\\u2019]\\d{3})+";
+    return Pattern.compile("([-+\\u2212]?)(" + groups + "|\\d*)(?:" + mark + "(\\d*))?");
+  }
+
+  /** The only decimal mark that a value can be read with, or else 0. */
+  public static char of(String value) {
+    if (value.indexOf('.') < 0 && value.indexOf(',') < 0) {
+      return 0;
+    }
+    int decimals = plainDecimals(value);
+    if (decimals >= 0 && decimals != 3) {
+      return '.';
+    }
+    boolean point = WITH_POINT.matcher(value).matches();
+    return point == WITH_COMMA.matcher(value).matches() ? 0 : point ? '.' : ',';
+  }
+
+  /** The digits after the point, if it has only a sign, digits and one point; else -1. */
+  public static int plainDecimals(CharSequence value) {
+    int point = -1;
+    for (int i = 0; i < value.length(); i++) {
+      char c = value.charAt(i);
+      if (c == '.' && point < 0) {
+        point = i;
+      } else if ((c < '0' || c > '9') && (c != '-' || i > 0)) {
+        return -1;
+      }
+    }
+    return point < 0 ? 0 : value.length() - point - 1;
+  }
+}
