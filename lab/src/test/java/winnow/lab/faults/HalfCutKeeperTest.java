@@ -35,17 +35,21 @@ class HalfCutKeeperTest {
       awaitRows(rig, feed, "INSERT INTO t VALUES (2, 7)", "SELECT 1");
       rig.network.mend(feed, cut.bridge());
       String seq = awaitRows(rig, cut.bridge(), "SELECT _seq FROM t WHERE id = 2").getFirst();
+      readPromptly(rig, cut.bridge());
       awaitRows(
           rig,
           cut.bridge(),
           "SELECT 1 FROM sys.materialized_views WHERE node = %s AND (error <> '' OR watermark > %s)"
               .formatted(keeper, seq));
+      readPromptly(rig, cut.bridge());
+    }
+  }
 
-      try (Connection db = rig.cluster().connect(cut.bridge())) {
-        Sql.execute(db, "SET winnow.fresh = on; SET statement_timeout = '10s'");
-        for (int read = 0; read < 3; read++) {
-          assertThat(Sql.rows(db, "SELECT * FROM m")).containsExactly("7|2");
-        }
+  private static void readPromptly(Rig rig, int node) throws Exception {
+    try (Connection db = rig.cluster().connect(node)) {
+      Sql.execute(db, "SET winnow.fresh = on; SET statement_timeout = '10s'");
+      for (int read = 0; read < 3; read++) {
+        assertThat(Sql.rows(db, "SELECT * FROM m")).containsExactly("7|2");
       }
     }
   }

@@ -69,17 +69,22 @@ class AllAmendedTest {
       // A row that the view fails on holds it back as a flood does, but on a machine of any speed.
       execute(db, "INSERT INTO t VALUES (-1, 1, false, -1, 0)");
       assertThat(timesAsLongAsItsQuery(db, 30_000)).as("held back by that row alone").isLessThan(5);
-      execute(
-          db,
-          "INSERT INTO t SELECT id, 2, false, id % 100, 1"
-              + " FROM (SELECT g::bigint * 104729 % 3000000 AS id FROM generate_series(1, 1500000) g) s");
-
-      double times = timesAsLongAsItsQuery(db, 45_000);
-
+      amend(db, 1, 180_000);
+      double times = timesAsLongAsItsQuery(db, 31_800);
       KnownBug.shows(
-          "behind the amendments",
-          () -> assertThat(times).as("behind the amendments").isLessThan(2));
+          "a little behind", () -> assertThat(times).as("a little behind").isLessThan(2));
+
+      amend(db, 180_001, 1_500_000);
+      assertThat(timesAsLongAsItsQuery(db, 45_000)).as("behind the amendments").isLessThan(2);
     }
+  }
+
+  private static void amend(Connection db, int first, int last) throws SQLException {
+    execute(
+        db,
+        "INSERT INTO t SELECT id, 2, false, id % 100, 1"
+            + " FROM (SELECT g::bigint * 104729 %% 3000000 AS id FROM generate_series(%d, %d) g) s"
+                .formatted(first, last));
   }
 
   private static double timesAsLongAsItsQuery(Connection db, long sum) throws SQLException {

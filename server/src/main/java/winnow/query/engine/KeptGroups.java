@@ -12,6 +12,9 @@ import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Bookmark;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Extents;
+import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
@@ -44,6 +47,13 @@ final class KeptGroups {
    * groups.
    */
   private static final long LONG_STEP_NUMBERS = 100_000;
+
+  /**
+   * A new row of {@code latest} costs as much as the scan of one row, or of about 300 if it amends
+   * one far from the others. This lies between, so the wrong choice is at most about twenty times
+   * as slow.
+   */
+  private static final int ROWS_SCANNED_PER_ROW_BEHIND = 16;
 
   private final Host host;
   private final Ledger ledger;
@@ -150,6 +160,10 @@ final class KeptGroups {
     Bindings bindings = open.page().bindings();
     GroupRun.Span span = new GroupRun.Span(kept.watermark(), bindings.watermark(), Bookmark.NONE);
     try {
+      if (layout.subtracts() && isLargePartOfTable(span)) {
+        var _ = step(span.to());
+        throw new WinnowException(SqlState.UNAVAILABLE, "these groups are too far behind");
+      }
       return kept.with(
           work.run(
               KeeperWork.Sort.TAIL,
@@ -161,6 +175,29 @@ final class KeptGroups {
       kept.close();
       throw failure;
     }
+  }
+
+  /** An estimate, for which a segment's rows are spread evenly over its numbers. */
+  private boolean isLargePartOfTable(GroupRun.Span span) {
+    if (span.to() - span.from() <= LONG_STEP_NUMBERS) {
+      return false;
+    }
+    long table = layout.shown().table();
+    Extents extents = ledger.state().extents();
+    long all = extents.sumsOf(table).rows();
+    double within = 0;
+    for (Frozen segment : extents.frozenOf(table).overlapping(span.from(), span.to())) {
+      double shared =
+          Math.min(span.to(), segment.endSeq()) - Math.max(span.from(), segment.firstSeq());
+      within += segment.rows() * shared / Math.max(1, segment.endSeq() - segment.firstSeq());
+    }
+    for (Extent extent : extents.unfrozen().values()) {
+      if (extent.table() == table) {
+        all += extent.rows();
+        within += extent.seqs().rowsBelow(span.to()) - extent.seqs().rowsBelow(span.from());
+      }
+    }
+    return within > Math.max(LONG_STEP_NUMBERS, all / ROWS_SCANNED_PER_ROW_BEHIND);
   }
 
   /** Gives up after a while, or if a step fails. */

@@ -36,9 +36,9 @@ import winnow.query.read.ReadPlan;
  * positions. So if a keeper fails, another goes on from the last page, or else the table does.
  */
 final class KeptRows implements Batches {
-  private static final long CALL_TIMEOUT_MILLIS = 60_000;
+  static final long CALL_TIMEOUT_MILLIS = 60_000;
+  static final long LOOK_MILLIS = 250;
   private static final long LEDGER_WAIT_MILLIS = 2000;
-  private static final long LOOK_MILLIS = 250;
   private static final int MAX_PAGES_AHEAD = 8;
   private static final long PAGE_BYTES = 2 << 20;
   private static final int MAX_REOPENINGS = 2;
@@ -122,14 +122,9 @@ final class KeptRows implements Batches {
     ReadPlan.requireReadable(query.state(), query.watermark(), asked.view.layout().shown().table());
     Cluster cluster = query.state().cluster();
     keepers.sort(Comparator.comparing(cluster::lags));
-    for (int node : keepers) {
-      keeper = node;
-      if (seemsUp() && openAtKeeper(mayMove)) {
-        return true;
-      }
-    }
-    missed = true;
-    return false;
+    boolean opened = openAtKeeper(mayMove);
+    missed |= !opened;
+    return opened;
   }
 
   private boolean openAtKeeper(boolean mayMove) {
@@ -141,12 +136,16 @@ final class KeptRows implements Batches {
             asked.onKeys,
             query.fragment(asked.page, List.of()),
             asked.view.id() == ViewLayouts.NO_VIEW ? asked.view.layout().shown() : null);
-    try (MemoryPool.Claim room = query.shared().firstPages().claim(0)) {
+    try (MemoryPool.Claim room = query.shared().firstPages().claim(0);
+        KeeperRace race = new KeeperRace(network, this::seemsUp)) {
       room.resize(GroupMessages.SMALL_PAGE_BYTES);
-      GroupMessages.Opened opened = answer(network.call(keeper, open, CALL_TIMEOUT_MILLIS));
-      if (opened == null) {
+      KeeperRace.Winner first = race.run(keepers, open);
+      if (first == null) {
         return false;
       }
+      keeper = first.keeper();
+      Collections.rotate(keepers, -keepers.indexOf(keeper));
+      GroupMessages.Opened opened = first.opened();
       read = opened;
       pagesAsked = 0;
       if (opened.watermark() == query.watermark() || query.moveTo(opened.watermark())) {
@@ -169,15 +168,15 @@ final class KeptRows implements Batches {
   /** Null if the keeper refuses, fails or seems to be gone. */
   private <T> @Nullable T answer(CompletableFuture<T> call) {
     CompletableFuture<Boolean> ended = call.handle((_, _) -> true);
-    while (!ended.isDone() && seemsUp()) {
+    while (!ended.isDone() && seemsUp(keeper)) {
       WinnowException.await(
           ended.copy().completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS));
     }
     return call.state() == Future.State.SUCCESS ? call.resultNow() : null;
   }
 
-  private boolean seemsUp() {
-    return Routes.seemsUp(query.shared().ledger().state().cluster(), network, keeper);
+  private boolean seemsUp(int node) {
+    return Routes.seemsUp(query.shared().ledger().state().cluster(), network, node);
   }
 
   @Override
@@ -237,8 +236,8 @@ final class KeptRows implements Batches {
   }
 
   private void endRead() {
-    if (read != null && read.pageEnds().length > 0) {
-      network.send(keeper, new GroupMessages.Close(read.read()));
+    if (read != null) {
+      KeeperRace.end(network, keeper, read);
     }
     read = null;
     ahead.clear();
