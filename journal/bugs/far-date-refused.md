@@ -8,4 +8,4 @@
 
 **An attempt that was undone.** Folding every such cast to that time made two different far dates equal.
 
-**Test.** `FarDatesTest`, against PostgreSQL. **Not covered.** `timestamp = ANY` of an array of dates still casts its elements. `SqlPromisesTest.aTimestampIsSought…` is expected to fail.
+**Tests.** `FarDatesTest`, against PostgreSQL, and `SqlPromisesTest.aTimestampIsSought…`. The first fix had missed the elements of `= ANY`.

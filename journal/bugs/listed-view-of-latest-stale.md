@@ -13,4 +13,5 @@ and its `_seq` was no longer hidden, so it got into `*` and into natural joins.
 
 **Test.** `ListedViewsTest`, seen failing.
 
-**Cost.** Longer definitions. A listed `count(t.*)` of a changed table in `public` stays in the form that PostgreSQL restores, which Winnow refuses with `0A000`.
+**Cost.** Longer definitions. A listed `count(t.*)` of a changed table in `public` stays in the form that PostgreSQL restores, which Winnow at first refused with `0A000`.
+It now counts a subquery's rows by a column that is never NULL (`ListedViewsTest.aListedQueryThatCounts…`).

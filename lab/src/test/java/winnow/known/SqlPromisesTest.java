@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -50,12 +49,11 @@ class SqlPromisesTest {
   }
 
   @Test
-  void aTimestampIsSoughtInAnArrayWithAFarDate() {
+  void aTimestampIsSoughtInAnArrayWithAFarDate() throws SQLException {
     String query =
         "SELECT t = ANY ('{2026-01-01,5000000-01-01}'::date[]) FROM (VALUES (timestamp '2026-01-01')) z (t)";
 
-    KnownBug.shows(
-        "timestamp out of range", () -> assertThat(rows(db, query)).containsExactly("t"));
+    assertThat(rows(db, query)).containsExactly("t");
   }
 
   @Test

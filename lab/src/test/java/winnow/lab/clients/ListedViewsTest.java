@@ -1,6 +1,7 @@
 package winnow.lab.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.node.EmbeddedNode;
 
 class ListedViewsTest {
@@ -86,7 +86,19 @@ class ListedViewsTest {
       compare(sql, "v");
       execute(sql, "ALTER TABLE t RENAME id TO trade");
 
-      KnownBug.shows("not supported", () -> compare(sql, "v"));
+      compare(sql, "v");
+      execute(sql, "INSERT INTO t VALUES (1), (2), (3)");
+      compare(sql, "v");
+      String padded =
+          " FROM t LEFT JOIN (SELECT NULL::int AS n, a.trade FROM t a, t b) z ON z.trade = t.trade + 1";
+      assertThat(rows(sql, "SELECT count(*), count(z.*), count(DISTINCT z.*)" + padded))
+          .containsExactly("7|6|2");
+      assertThatThrownBy(
+              () ->
+                  rows(
+                      sql,
+                      "SELECT count(z.*) FROM (SELECT trade FROM t GROUP BY ROLLUP (trade)) z"))
+          .hasMessageContaining("not supported");
     }
   }
 

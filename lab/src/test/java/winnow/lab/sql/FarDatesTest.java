@@ -32,6 +32,11 @@ class FarDatesTest {
       SELECT d::text, k FROM days LEFT JOIN times ON t < d
       SELECT d::text, (SELECT count(*) FROM times WHERE t = d) FROM days
       SELECT k FROM times WHERE t < ANY (SELECT d FROM days WHERE d < 'infinity')
+      SELECT k, t = ANY ('{2026-01-01,5000000-01-01}'::date[]), z <> ALL ('{300000-01-01,infinity}'::date[]) FROM times
+      SELECT k, z = ANY ('{5000000-01-01,2026-01-01,NULL}'::date[]), t = ANY ('{5000000-01-01}'::date[]) FROM times
+      SELECT k FROM times WHERE z = ANY ('{5000000-01-01,300000-01-01,2026-01-01}'::date[])
+      SELECT k, d::text, t = ANY (ARRAY[d, '300000-01-01']) FROM times, days
+      SELECT k FROM times WHERE t::date::timestamp = ANY ('{5000000-01-01,2026-01-01}'::date[])
       SELECT d::text FROM days WHERE d IN (timestamp '2026-01-01', timestamp 'infinity')
       SELECT a.d::text, b.d::text FROM days a, days b, times WHERE k = 1 AND a.d IN (b.d, t)
       """

@@ -16,12 +16,29 @@ import winnow.query.sql.syntax.Tokens;
  * are.
  */
 record CountedRows(TermBinder terms) {
+  /**
+   * Names a subquery's hidden column that is NULL only where an outer join pads the row. No
+   * statement can spell it.
+   */
+  static final String PRESENT = "\0present";
+
   Expr bind(Term argument) {
     return switch (argument) {
       case Term.Row(List<Term> fields) -> spelled(terms.bindAll(fields));
-      case Term.Star star -> sequenceNumber(star);
+      case Term.Star star -> wholeRow(star);
       default -> terms.bind(argument);
     };
+  }
+
+  private Expr wholeRow(Term.Star star) {
+    List<Names.Column> columns = terms.columnsOf(star, star.table());
+    Names.Column present = Names.find(columns, PRESENT);
+    if (present == null) {
+      return sequenceNumber(star);
+    }
+    List<Expr> fields =
+        columns.stream().filter(column -> !column.hidden()).map(Names.Column::value).toList();
+    return Expr.onlyIf(call("is not null", present.value()), spelled(fields));
   }
 
   /** Each winner has its own, and a row that an outer join pads has none. */
@@ -30,7 +47,10 @@ record CountedRows(TermBinder terms) {
         terms.columnsOf(star, star.table()).stream()
             .filter(column -> column.hidden() && column.name().equals(PlanText.SEQ))
             .findFirst()
-            .orElseThrow(() -> Tokens.unsupported("counting whole rows of anything but a table"));
+            .orElseThrow(
+                () ->
+                    Tokens.unsupported(
+                        "counting whole rows of anything but a table, or a subquery with a column that is never NULL,"));
     terms
         .block()
         .statement()

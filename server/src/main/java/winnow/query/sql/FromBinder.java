@@ -13,6 +13,7 @@ import winnow.query.plan.Expr;
 import winnow.query.plan.Plan.JoinKind;
 import winnow.query.sql.Names.Column;
 import winnow.query.sql.rel.Exprs;
+import winnow.query.sql.rel.Facts;
 import winnow.query.sql.rel.Guards;
 import winnow.query.sql.rel.Rel;
 import winnow.query.sql.rel.RelVariables;
@@ -25,6 +26,17 @@ final class FromBinder {
   record Rows(Rel rel, Names names) {
     static Rows of(Bound query) {
       return new Rows(query.rel(), Names.of(query));
+    }
+
+    /** With a {@link CountedRows#PRESENT}, if some column can serve as that. */
+    static Rows countable(Bound query) {
+      List<Column> present =
+          query.outputs().stream()
+              .filter(output -> Facts.isNeverNull(output, query.rel()))
+              .limit(1)
+              .map(output -> new Column(CountedRows.PRESENT, output, true))
+              .toList();
+      return new Rows(query.rel(), Names.of(query).and(new Names(List.of(), present)));
     }
 
     Rows as(String table, List<String> columns) {
@@ -62,7 +74,7 @@ final class FromBinder {
     return switch (from) {
       case QuerySyntax.Named named -> named(named);
       case QuerySyntax.Derived derived ->
-          Rows.of(
+          Rows.countable(
               new QueryBinder(statement)
                   .bind(
                       derived.query(),

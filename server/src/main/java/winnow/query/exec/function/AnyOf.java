@@ -30,7 +30,9 @@ public final class AnyOf {
     List<Expr> sides = Calls.of("=", operand, elements.getFirst()).operands();
     Kind compared = sides.getLast().type().kind();
     return Calls.in(
-        sides.getFirst(), Expr.map(elements, element -> Coercions.toKind(element, compared)));
+        sides.getFirst(),
+        Expr.map(
+            elements, element -> FarDates.compared(element, Coercions.toKind(element, compared))));
   }
 
   /** Waits for the array to be a constant. A NULL of each cast's type stands for that cast. */
