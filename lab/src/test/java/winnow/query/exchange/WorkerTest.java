@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 import winnow.base.host.Network;
 import winnow.base.host.Settings;
 import winnow.base.row.Type;
@@ -18,19 +21,34 @@ import winnow.sim.World;
 class WorkerTest {
   private static final long JOB = 7;
 
+  private final World world =
+      new World(
+          1,
+          Settings.DEFAULTS,
+          (host, ledger) -> new Worker(host, ledger, null, new Workspace(host), () -> 1).serve());
+  private final List<SimNode> nodes = world.addNodes(2);
+  private final Network coordinator = nodes.getFirst().host().network();
+  private final int worker = nodes.getLast().id();
+  private final Fragment fragment =
+      Fragment.of(new Plan.Input(0, List.of(Type.INT8)), Bindings.NONE);
+  private final Step.Work work = new Step.OnBuckets(List.of(), Map.of());
+
+  @Test
+  void threeHundredShufflesAreNotRefused() {
+    List<CompletableFuture<Step.Status>> starts =
+        LongStream.range(0, 300)
+            .mapToObj(
+                job ->
+                    coordinator.call(
+                        worker, new Step.Start(job, 0, 0, fragment, work, null, 1, 1), 10_000))
+            .toList();
+    world.await(starts.getFirst());
+
+    KnownBug.shows("too many large queries are running", () -> starts.forEach(world::await));
+  }
+
   @Test
   void aStageThatItsJobsEndHasOvertakenIsRefusedAndLeavesNothing() {
-    World world =
-        new World(
-            1,
-            Settings.DEFAULTS,
-            (host, ledger) -> new Worker(host, ledger, null, new Workspace(host), () -> 1).serve());
-    List<SimNode> nodes = world.addNodes(2);
-    Network coordinator = nodes.getFirst().host().network();
-    int worker = nodes.getLast().id();
-    Fragment fragment = Fragment.of(new Plan.Input(0, List.of(Type.INT8)), Bindings.NONE);
-    Step.Work work = new Step.OnBuckets(List.of(), Map.of());
-
     coordinator.send(worker, new Step.Drop(JOB));
     world.runFor(1_000);
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
@@ -61,6 +62,27 @@ class SpentKeysTest {
         Connection db = node.connect(0)) {
       resendAll(db, "t");
       assertThat(run(node, 0, "verify")).contains("all verdicts agree");
+    }
+  }
+
+  @Test
+  void oneFarDateKeepsNoSpentKeysOnDisk() throws Exception {
+    try (EmbeddedNode node = start();
+        Connection db = node.connect(0)) {
+      execute(db, TABLE);
+      execute(
+          db,
+          "INSERT INTO t SELECT g::text, CASE g WHEN 1 THEN DATE '9999-12-31' ELSE '2026-01-01' END, 1, 1"
+              + " FROM generate_series(1, 500) g");
+      insert(db, "t", 1, 1000, 1);
+      await(() -> number(db, "SELECT count(*) FROM sys.extents WHERE state = 'frozen'") == 3);
+      execute(db, CLOSE);
+      expire(db);
+      await(() -> number(db, INDEXED) == 1);
+      await(() -> number(db, "SELECT forgotten_rows FROM sys.tables") >= 1000);
+
+      long kept = number(db, "SELECT count(*) FROM keys.t");
+      KnownBug.shows("but was: 500L", () -> assertThat(kept).isOne());
     }
   }
 
