@@ -18,9 +18,10 @@ The first fix kept no list in the founder's first process, as the tester of the 
 **A crash between a retirement and the saving of the papers** still meant a wait, as the tester of the recorded history (a model) found by chance. A sole voter with other members now replays its own committed log
 before it asks them (`CommittedLog`), so it reads that log twice at a start. The test is `aSoleVoterThatCrashesAsADrainEnds…`.
 
-**An address that was left before the node joined** meant a wait too (`aVoterThatJoinedByAFormerAddress…`). A member now puts its address in a catalog property before it moves (`FormerAddresses`), which changes no format.
-A starting node excuses those among its options only after a read of the ledger, so it knows no more than if it had seen the move. A peer's word in a survey would not do: a newer voter may have that address by now, and the peer may be as old as this folder.
+**Left.** An address that had moved before the upgrade, or before the node joined, still needs `give-up` (`aVoterThatJoinedByAFormerAddress…`, expected to fail).
+Taking a peer's word that it is a former address was not built: a newer voter may have that address by now, and the peer may be as old as this folder.
 
-**Left.** No node has a record of moves under 0.6.0, or of a member's moves before its last 16. Such an address looks like that of a voter which is newer than the folder, and is awaited like any that never was a member's.
+**Cost.** One small file, `ledger/seeds`.
 
-**Cost.** One small file, `ledger/seeds`, and one more entry for each move.
+**An attempt that was undone** (44601de0). The ledger kept each member's last 16 addresses, and a node that joined later stopped waiting for those. The tester of the ledger's fixes (a model) then let newer voters join at such addresses,
+and put the founder back to an older image. It served an empty table unattended, where it had waited before. An old image cannot tell whether a former address is still vacant, so the wait is what keeps it safe.

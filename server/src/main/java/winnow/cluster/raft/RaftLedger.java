@@ -29,7 +29,6 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Replica;
-import winnow.cluster.raft.membership.FormerAddresses;
 import winnow.cluster.raft.membership.KnownSeeds;
 import winnow.cluster.raft.membership.MemberAdmission;
 import winnow.cluster.raft.membership.NodeIdentity;
@@ -224,7 +223,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private void resume(NodePaths paths, List<String> seeds) {
     long identity = papers.identity();
     WinnowException.await(Tenancy.requireOwnAddress(host, roster));
-    KnownSeeds knownSeeds = remember(seeds);
+    remember(seeds);
     Optional<Predecessor> predecessor = WinnowException.await(core.voter().findPredecessor(place));
     core.voter().expect(seeds);
     core.start(false);
@@ -236,12 +235,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     core.history().require(papers.tip());
     persist(this::read);
     requireMembership(identity);
-    FormerAddresses.tell(roster, state());
-    warnIfUnsaved(knownSeeds::save);
     if (hasMoved()) {
       Member last = requireNonNull(roster.cluster().member(self()));
       WinnowException.await(Tenancy.requireVacant(host, last, last.place().link(), place.link()));
-      persist(() -> propose(FormerAddresses.leaving(state(), last)));
       persist(() -> propose(new MemberCommand.Move(self(), place.orInZoneOf(last.place()))));
     }
     SupersededFolder.supersedeOthers(paths, identity);
@@ -269,12 +265,10 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
   }
 
-  private KnownSeeds remember(List<String> seeds) {
+  private void remember(List<String> seeds) {
     KnownSeeds known = new KnownSeeds(host.disk(), roster, seeds);
     warnIfUnsaved(known::save);
-    core.replica()
-        .subscribeToClusterAndCatalog(chores, _ -> warnIfUnsaved(known::saveIfMembersChanged));
-    return known;
+    core.replica().subscribeToClusterAndCatalog(chores, _ -> warnIfUnsaved(known::save));
   }
 
   private void greetUntilLed(long identity, List<String> seeds) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.cluster.ledger.Member;
@@ -161,13 +162,16 @@ class RestartTest {
       cluster.others(third).forEach(TestNode::start);
       third.start(first, null);
 
-      List<String> departed = List.of(first.get(1));
-      await(
-          "service or a long wait",
-          () -> third.serves() || (third.giveUp().isNotable() && third.awaited().equals(departed)));
-      assertThat(third.awaited()).isEmpty();
-      write(third, 1);
+      showsAWait(third, first.get(1));
     }
+  }
+
+  private static void showsAWait(TestNode node, String departed) {
+    List<String> alone = List.of(departed);
+    await(
+        "service or a long wait",
+        () -> node.serves() || (node.giveUp().isNotable() && node.awaited().equals(alone)));
+    KnownBug.shows("the awaited", () -> assertThat(node.awaited()).as("the awaited").isEmpty());
   }
 
   /** Returns once all have applied the move. */

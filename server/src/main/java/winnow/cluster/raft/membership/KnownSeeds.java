@@ -9,8 +9,8 @@ import winnow.base.host.Disk;
 import winnow.cluster.ledger.Cluster;
 
 /**
- * The seeds that this folder has known as members' addresses. Its papers forget an address when its
- * member moves, and a restart with the same options would take it for a stranger's.
+ * The seeds that this folder has known as members' addresses. The ledger forgets an address when
+ * its member moves, and a restart with the same options would take it for a stranger's.
  */
 public final class KnownSeeds {
   private static final String FILE = "ledger/seeds";
@@ -31,13 +31,11 @@ public final class KnownSeeds {
     }
   }
 
-  public synchronized void saveIfMembersChanged() {
-    if (roster.cluster() != seen) {
-      save();
+  /** Does nothing unless the members have changed. */
+  public void save() {
+    if (roster.cluster() == seen) {
+      return;
     }
-  }
-
-  public synchronized void save() {
     seen = roster.cluster();
     List<String> known = seeds.stream().filter(roster::hasKnown).toList();
     if (!saved.containsAll(known)) {
