@@ -17,3 +17,5 @@ If it has never retried, all earlier outcomes are another's. `OldSubscriptionsTe
 **What their rows cannot tell.** An earlier row at or past the start counts as its own, although it could be of a deleted topic of the same name. If both subscriptions retried under 0.6.0, what either took counts as taken.
 
 **Failed attempt.** Leaving out the offsets below its start [passed over its own messages](kafka-retry-skips-own-message-after-rewind.md).
+
+**Open.** `OldSubscriptionsTest.aSecondRetryTakes…` shows the case in which both retried. After a remade topic, an own row can also lie below the first start, and then gets that error. The tester of the feed fixes (a model) showed both.

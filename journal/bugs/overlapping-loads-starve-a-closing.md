@@ -13,3 +13,5 @@
 **Cost.** New large loads of any table wait until those that are showing have ended. A `close_after` of seconds on such a table asks for that again and again.
 
 **Test.** `OverlappingLoadsTest`, both cases seen failing.
+
+**Limit.** The tester of the feed fixes (a model) put a closing into a transaction with 900,000 rows of its own. With the test's slow rounds, the feeds' smaller loads got ahead of it after each pause, until its timeout. With the default settings it passed.

@@ -161,7 +161,7 @@ class OldSubscriptionsTest {
 
   @Test
   @Order(Integer.MAX_VALUE)
-  void aRunningSubscriptionGainsItsChecksWhenTheUpgradeIsFinalized() throws Exception {
+  void aRunningSubscriptionGoesOnAsItWasWhenTheUpgradeIsFinalized() throws Exception {
     try (Connection db = unfinalized.connect(0)) {
       broker.createTopic("lax", 1);
       execute(db, "CREATE TABLE lax (id int PRIMARY KEY, amount int)");
@@ -180,9 +180,8 @@ class OldSubscriptionsTest {
       }
       send("lax", "{\"ref\":3,\"amt\":5}", "{\"ref\":\"004\",\"amount\":5}", "{\"ref\":5}");
 
-      assertThat(idsUpTo(db, "lax", 5)).containsExactly("1", "2", "5");
-      assertThat(rows(db, "SELECT kafka_offset FROM lax_rejected ORDER BY 1"))
-          .containsExactly("2", "3");
+      assertThat(idsUpTo(db, "lax", 5)).containsExactly("1", "2", "3", "4", "5");
+      assertThat(rows(db, "SELECT kafka_offset FROM lax_rejected")).isEmpty();
     }
   }
 

@@ -11,7 +11,6 @@ import winnow.base.row.Batches;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
-import winnow.base.wire.ClusterLevel;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
@@ -27,11 +26,11 @@ import winnow.door.session.definition.Subscription;
 
 /** Reads one subscription's messages as rows, on one thread. It keeps the schemas that it meets. */
 final class MessageRows {
-  /** The mapping's defaults depend on the cluster's level. */
-  private record Decoding(Table table, int level, FieldNode root, MessageDecoder decoder) {}
+  private record Decoding(Table table, FieldNode root, MessageDecoder decoder) {}
 
   private final Subscription subscription;
   private final ClientMemory memory;
+  private final Mapping mapping;
   private final CopyOptions csv;
   private final RowScanner scanner;
   private final PointCheck points;
@@ -45,7 +44,7 @@ final class MessageRows {
   MessageRows(Subscription subscription, ClientMemory memory) {
     this.subscription = subscription;
     this.memory = memory;
-    Mapping mapping = subscription.mapping();
+    mapping = subscription.mapping();
     csv = subscription.format().csvOptions();
     scanner = new RowScanner(csv);
     points = mapping.pointCheck(csv);
@@ -60,13 +59,11 @@ final class MessageRows {
   Batches read(List<KafkaMessage> messages, Target target, ZoneId zone) {
     points.forgetDoubt();
     if (plainCsv) {
-      return new CopyReader(
-              lines(messages)::read, subscription.mapping().applyTo(target), csv, zone, memory)
+      return new CopyReader(lines(messages)::read, mapping.applyTo(target), csv, zone, memory)
           .checking(points);
     }
-    int level = ClusterLevel.current();
-    if (decoding == null || decoding.level != level || !decoding.table.equals(target.table())) {
-      FieldNode root = FieldNode.root(subscription.mapping(), target.table());
+    if (decoding == null || !decoding.table.equals(target.table())) {
+      FieldNode root = FieldNode.root(mapping, target.table());
       // A column that was added later must break no producer, but one that was renamed has lost its
       // field.
       if (subscription.columns().stream().allMatch(name -> target.table().indexOf(name) >= 0)) {
@@ -74,10 +71,7 @@ final class MessageRows {
       }
       decoding =
           new Decoding(
-              target.table(),
-              level,
-              root,
-              subscription.format().decoder(root, subscription.columns()));
+              target.table(), root, subscription.format().decoder(root, subscription.columns()));
     }
     return new FieldRows(
             new MessageFields(messages, decoding.decoder, decoding.root, decoding.table),

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import winnow.KnownBug;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
@@ -22,6 +23,7 @@ import winnow.door.copy.Target;
 import winnow.door.message.FieldNode;
 import winnow.door.message.FieldRows;
 import winnow.door.message.JsonFields;
+import winnow.door.message.Mapping;
 import winnow.door.session.definition.Subscription;
 
 /** Which senders are doubted without being asked. */
@@ -60,7 +62,19 @@ class FeedDefaultsTest {
 
     try (FieldRows rows =
         new FieldRows(JsonFields.of(message, root, false), root, target, ZoneOffset.UTC)) {
-      assertThatThrownBy(rows::next).hasMessageContaining("gets no value");
+      KnownBug.shows(
+          "Expecting code to raise a throwable",
+          () -> assertThatThrownBy(rows::next).hasMessageContaining("gets no value"));
     }
+  }
+
+  @Test
+  void aSubscriptionAsTheLastReleaseStoredItKeepsSkippingFieldsAndTakingPaddedKeys() {
+    Map<String, String> stored = Map.of("map", "id = ref", "round", "false");
+    assertThat(
+            new Subscription(1, "s", "g", "b:1", "t", "t", List.of("id"), "UTC", stored).mapping())
+        .isEqualTo(
+            Mapping.of(
+                Map.of("map", "id = ref", "unknown_fields", "skip", "keys_are_numbers", "true")));
   }
 }

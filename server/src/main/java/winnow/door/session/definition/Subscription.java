@@ -56,6 +56,9 @@ public record Subscription(
   private static final String RETRY = "retry";
   private static final String ROUND = "round";
 
+  /** Marks one that doubts unfed columns and padded keys by default. No statement can set it. */
+  private static final String STRICT = "strict";
+
   /** No setting of Kafka's client is passed through, because some of those load code. */
   private static final Map<String, String> OTHER_OPTIONS =
       Map.of(
@@ -87,6 +90,9 @@ public record Subscription(
     create.options().forEach(Subscription::requireValid);
     Map<String, String> options = new HashMap<>(create.options());
     options.putIfAbsent(ROUND, "false");
+    if (ClusterLevel.current() > ClusterLevel.FIRST) {
+      options.put(STRICT, "true");
+    }
     require(
         !(options.containsKey("start_offset") && options.containsKey("start_time")),
         "give either start_offset or start_time");
@@ -281,8 +287,8 @@ public record Subscription(
       given.putIfAbsent("unknown_fields", "reject");
       given.putIfAbsent("decimal_strings", "true");
     }
-    // While 0.6.0 may run, a message must not fare differently from node to node.
-    if (ClusterLevel.current() <= ClusterLevel.FIRST) {
+    // One that 0.6.0 may have run could otherwise begin to reject every message.
+    if (!given.containsKey(STRICT)) {
       given.putIfAbsent("keys_are_numbers", "true");
       given.putIfAbsent("decimal_mark", ".");
       if (!option("map", "").isBlank()) {
