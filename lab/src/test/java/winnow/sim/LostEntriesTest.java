@@ -1,16 +1,26 @@
 package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.base.row.Batch;
+import winnow.base.row.LongColumn;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.LifetimeCommand;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.rows.ingest.RowWrite;
 
 /** The ledger goes back, and the nodes keep the files that followed from what it has lost. */
 class LostEntriesTest {
@@ -75,6 +85,46 @@ class LostEntriesTest {
     assertThat(t.winners()).isEqualTo(values(9000, 9000));
     t.write(0, 12_000, 2);
     assertThat(t.winners()).isEqualTo(values(9000, 12_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 0", "1, 500", "3, 500"})
+  void theKeysOfAStubServeUntilItsRowsExpireAgain(int nodes, int lostRows) {
+    KeyedTable t =
+        new KeyedTable(
+            5, nodes, Map.of("index.checkpointMillis", "500", "expiry.graceMillis", "300"));
+    t.write(0, 1000, 1);
+    t.write(900, 1000, 1);
+    long kept = t.world.consensus().position();
+    long end = t.state().watermark();
+    if (lostRows > 0) {
+      t.write(950, 950 + lostRows, 1);
+    }
+    closeExtents(t);
+    expire(t, t.state().watermark());
+    goBack(t, kept, t.world.nodes());
+
+    t.write(0, 2000, 2);
+    assertThatThrownBy(t::winners).isInstanceOf(WinnowException.class);
+    assertThat(t.services(t.node(0)).repair().lostTables()).containsExactly(t.table.id());
+
+    expire(t, end);
+    assertThat(t.winners()).isEqualTo(Maps.filterKeys(values(0, 2000), key -> key >= 1000));
+    t.world.runUntil(
+        () -> t.world.nodes().stream().allMatch(n -> t.services(n).repair().lacking() == 0),
+        60_000);
+  }
+
+  /** Waits until the rows are cut down to their keys. A duplicate gives the floor its number. */
+  private static void expire(KeyedTable t, long seq) {
+    t.world.runFor(1_000);
+    var expire = new LifetimeCommand.Expire(t.table.id(), seq, RowFloor.NONE.expired());
+    var commit = new CatalogCommit(List.of(new CatalogCommit.Step(expire, null)), List.of());
+    var row = RowWrite.Part.of(t.table, Batch.of(LongColumn.of(0), LongColumn.of(3)));
+    var write = new RowWrite(0, List.of(row), true, commit, RowWrite.Permit.ALWAYS);
+    t.world.await(t.services(t.node(0)).ingest().write(write));
+    t.world.runUntil(() -> t.state().catalog().floorOf(t.table.id()).freed() == seq, 60_000);
+    t.world.runFor(5_000);
   }
 
   @Test

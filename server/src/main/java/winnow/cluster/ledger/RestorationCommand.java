@@ -33,7 +33,8 @@ public sealed interface RestorationCommand {
           && (state.order().numbered() > 0 || !state.catalog().tables().isEmpty())) {
         throw new WinnowException(
             SqlState.WRONG_STATE,
-            "this cluster has tables or has had rows, so it cannot keep the backup's _seq",
+            "this cluster has tables or has had rows, or has replaced or renamed a view,"
+                + " so it cannot keep the backup's _seq",
             "Restore into a new cluster, or name tables with --table to number their rows anew.");
       }
       return set(state, Restoration.RUNNING, backup);

@@ -100,8 +100,32 @@ final class Mender {
     CompletableFuture<Boolean> thawed =
         extent == null
             ? completedFuture(false)
-            : store.transfers().thaw(FileId.of(holding), extent.seqs());
+            : store
+                .transfers()
+                .thaw(FileId.of(holding), extent.seqs())
+                .thenCompose(done -> done ? completedFuture(true) : freezeIfExpired(extent));
     return thawed.thenCompose(done -> done ? thawed : CompletableFuture.failedFuture(unfetched));
+  }
+
+  /** A log of which only a stub is left would keep its table's expired rows from being freed. */
+  private CompletableFuture<Boolean> freezeIfExpired(Extent extent) {
+    long floor = ledger.state().catalog().floorOf(extent.table()).seq();
+    if (!extent.closed() || !extent.isCovered(floor) || !extent.holders().contains(ledger.self())) {
+      return completedFuture(false);
+    }
+    return store
+        .transfers()
+        .stubFor(extent)
+        .thenCompose(stub -> stub.isEmpty() ? completedFuture(false) : freeze(extent, stub.get()));
+  }
+
+  private CompletableFuture<Boolean> freeze(Extent extent, FileId stub) {
+    long losers = ExtentCommand.Freeze.checksumOf(extent.losers());
+    return ledger
+        .propose(
+            new ExtentCommand.Freeze(
+                extent.id(), extent.holders(), extent.rows(), losers, stub.checksum()))
+        .thenApply(_ -> true);
   }
 
   /** Makes this node one more holder. The rate is asked for anew for each segment of a lot. */

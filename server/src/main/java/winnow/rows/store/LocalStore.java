@@ -110,7 +110,14 @@ public final class LocalStore implements Store {
       }
       lease.close();
     }
-    return openSegment(ledger.state(), table, extent);
+    LedgerState newest = ledger.state();
+    SharedFile.Lease stub =
+        newest.extents().unfrozen().containsKey(extent) ? transfers.stubbed().tryLease(log) : null;
+    if (stub != null) {
+      Rows keys = new StubbedLogs.AsLog(stub.rows());
+      return new Opened(stub, keys, unfrozen.seqs(), unfrozen.losers(), log, shelf.compared());
+    }
+    return openSegment(newest, table, extent);
   }
 
   @Override

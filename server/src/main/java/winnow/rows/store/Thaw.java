@@ -13,9 +13,9 @@ import winnow.rows.segment.Segment;
  * Makes a log from a segment of its extent. A ledger that has lost the entry which froze an extent
  * expects logs that were deleted, and may know fewer rows and losers than the segment has.
  */
-record Thaw(Shelf shelf, LogOrigins origins, DiskHealth health) {
+record Thaw(Shelf shelf, LogOrigins origins, DiskHealth health, StubbedLogs stubbed) {
   /**
-   * Returns false if no segment here begins with the log's rows.
+   * Returns false if no whole segment here begins with the log's rows. A stub that does is noted.
    *
    * @param seqs the ledger's numbers of those
    */
@@ -23,10 +23,14 @@ record Thaw(Shelf shelf, LogOrigins origins, DiskHealth health) {
     for (FileId file : shelf.segmentsOf(log.table(), log.extent())) {
       try (SharedFile.Lease lease = shelf.lease(file)) {
         Segment segment = (Segment) lease.rows();
-        if (beginsWith(segment.seqs(), seqs)) {
+        if (!beginsWith(segment.seqs(), seqs)) {
+          continue;
+        }
+        if (!segment.isStub()) {
           write(segment, seqs.rows(), log);
           return true;
         }
+        stubbed.note(log, file);
       }
     }
     return false;

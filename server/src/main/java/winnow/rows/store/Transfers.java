@@ -3,6 +3,7 @@ package winnow.rows.store;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import winnow.base.host.DiskFile;
@@ -15,6 +16,7 @@ import winnow.base.host.Shortage;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
 
 /** Copies logs and segments between nodes. The node that needs one pulls it. */
@@ -57,6 +59,7 @@ public final class Transfers {
   private final Shelf shelf;
   private final LogOrigins origins;
   private final DiskHealth health;
+  private final StubbedLogs stubbed;
 
   private Transfers(Host host, Ledger ledger, Shelf shelf, LogOrigins origins, DiskHealth health) {
     this.host = host;
@@ -65,6 +68,7 @@ public final class Transfers {
     this.shelf = shelf;
     this.origins = origins;
     this.health = health;
+    this.stubbed = new StubbedLogs(shelf, health);
   }
 
   static Transfers start(
@@ -115,7 +119,17 @@ public final class Transfers {
    * Makes a log again, if a segment here has its rows, and says whether one had. See {@link Thaw}.
    */
   public CompletableFuture<Boolean> thaw(FileId log, SeqMap seqs) {
-    return loopOf(log).submit(() -> new Thaw(shelf, origins, health).remake(log, seqs));
+    return loopOf(log).submit(() -> new Thaw(shelf, origins, health, stubbed).remake(log, seqs));
+  }
+
+  /** The stub by which a finished extent can be frozen, if {@link #thaw} found only a stub. */
+  public CompletableFuture<Optional<FileId>> stubFor(Extent extent) {
+    return loopOf(FileId.log(extent.table(), extent.id()))
+        .submit(() -> Optional.ofNullable(stubbed.exactStub(extent)));
+  }
+
+  StubbedLogs stubbed() {
+    return stubbed;
   }
 
   /** One file is always installed by the same loop. */

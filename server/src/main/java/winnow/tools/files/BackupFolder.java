@@ -57,7 +57,7 @@ final class BackupFolder {
     earlier = without(earlier.parts().stream().filter(part -> part.to() > end).toList(), earlier);
     requireUndamaged(earlier.finished(cut, earlier.times()), old);
     try (var drafts =
-        Files.newDirectoryStream(folder, "{contents,begun,times-*,*-*-*.part}*.tmp")) {
+        Files.newDirectoryStream(folder, "{contents,begun,cut-*,times-*,*-*-*.part}*.tmp")) {
       for (Path ofKilledRun : drafts) {
         Files.delete(ofKilledRun);
       }
@@ -90,6 +90,10 @@ final class BackupFolder {
   }
 
   void finish(BackupManifest whole) throws IOException {
+    BackupManifest replaced = BackupManifest.read(folder);
+    if (replaced != null) {
+      replaced.keepCut(folder);
+    }
     whole.write(folder);
     Files.delete(folder.resolve(BEGUN));
   }

@@ -40,6 +40,7 @@ public record BackupManifest(
     List<BackupManifest.Part> parts,
     List<BackupManifest.Times> times) {
   private static final String FILE = "contents";
+  private static final String EARLIER_CUT = "cut-";
   private static final Envelope<BackupManifest> FORMAT =
       new Envelope<>("backup", 3, BackupManifest.class);
 
@@ -86,6 +87,27 @@ public record BackupManifest(
       Files.write(draft.path(), FORMAT.seal(this));
       draft.publish();
     }
+  }
+
+  /** Keeps the cut beyond the next run, for a restore of it that has yet to end. */
+  void keepCut(Path folder) throws IOException {
+    if (cut != null) {
+      try (DraftFile draft = new DraftFile(folder.resolve(EARLIER_CUT + cut.name()))) {
+        Files.write(draft.path(), BackupCut.FORMAT.seal(cut));
+        draft.publish();
+      }
+    }
+  }
+
+  /** The tables of an earlier run as it saved them, or null unless its cut was kept. */
+  @Nullable BackupManifest asOf(Path folder, String cutName) throws IOException {
+    Path file = folder.resolve(EARLIER_CUT + cutName);
+    if (!Presence.exists(file)) {
+      return null;
+    }
+    BackupCut earlier = BackupCut.FORMAT.open(Files.readAllBytes(file));
+    List<Times> itsTimes = times.stream().filter(some -> some.to <= earlier.stampPages()).toList();
+    return new BackupManifest(cluster, earlier, List.of(), parts, itsTimes);
   }
 
   long watermark() {

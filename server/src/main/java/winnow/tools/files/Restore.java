@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.door.session.backup.BackupCut;
 
@@ -96,7 +97,7 @@ public final class Restore {
     BackupCut cut = manifest == null ? null : manifest.cut();
     try {
       if (whole && manifest != null && cut != null) {
-        new RestoreOfCluster(crew, folder, manifest, cut, progress, out).run(chosen);
+        restoreCluster(crew, manifest, cut, progress);
       } else {
         new RestoreOfTables(crew, folder, progress, out).run(chosen, newName, watermark);
       }
@@ -104,5 +105,29 @@ public final class Restore {
       progress.clear();
       out.flush();
     }
+  }
+
+  /** A restore that an earlier run's cut has begun can only end as that one. */
+  private void restoreCluster(
+      BackupCrew crew, BackupManifest last, BackupCut cut, Progress progress)
+      throws SQLException, IOException {
+    String call = BackupCalls.of("restore_running");
+    String running =
+        crew.ask(open -> BackupCalls.ifKnown(open, call, row -> row.getString(1))).orElse("");
+    BackupManifest earlier =
+        running.isEmpty() || running.equals(cut.name()) ? null : last.asOf(folder, running);
+    if (earlier == null) {
+      new RestoreOfCluster(crew, folder, last, cut, progress, out).run(chosen);
+      return;
+    }
+
+    out.printf(
+        "This cluster began with an earlier run of the backup, and goes on to its watermark %s.%n",
+        earlier.watermark());
+    List<BackupTable> tables = BackupTable.all(earlier, null);
+    tables.parallelStream().forEach(saved -> saved.check(folder));
+    new RestoreOfCluster(
+            crew, folder, earlier, Objects.requireNonNull(earlier.cut()), progress, out)
+        .run(tables);
   }
 }

@@ -115,6 +115,7 @@ public final class Procedures {
               });
       case "backup_finish/5" ->
           row(Type.TEXT, () -> noteBackup(text(0), number(1), text(2), text(3), number(4) == 1));
+      case "restore_running/0" -> row(Type.TEXT, this::running);
       case "restore_begin/1" -> sealed(BackupCut.FORMAT, this::begin);
       case "restore_stamps/2" ->
           sealed(SavedStamps.FORMAT, saved -> saved.restore(node.ledger(), text(0)));
@@ -203,6 +204,13 @@ public final class Procedures {
   private byte[] stamps(long from, long to) {
     session.transaction().catchUp();
     return SavedStamps.FORMAT.seal(SavedStamps.of(node.host(), node.ledger().state(), from, to));
+  }
+
+  /** The name of the cut whose restore is under way, or an empty one. */
+  private Batch running() {
+    requireRestorer();
+    String name = Restoration.running(session.transaction().catchUp().catalog());
+    return oneValue(Strings.nullToEmpty(name).getBytes(StandardCharsets.UTF_8));
   }
 
   private void begin(BackupCut cut) {
