@@ -12,9 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
@@ -113,6 +115,30 @@ class LostEntriesTest {
     t.world.runUntil(
         () -> t.world.nodes().stream().allMatch(n -> t.services(n).repair().lacking() == 0),
         60_000);
+  }
+
+  @Test
+  void otherTablesAreJudgedAfterADropIsLost() {
+    KeyedTable t = new KeyedTable(6, 1, SETTINGS);
+    long id =
+        t.world
+            .consensus()
+            .commit(new CatalogCommand.CreateTable("gone", t.table.fields(), List.of(0)));
+    t.world.runFor(1_000);
+    Batch row = Batch.of(LongColumn.of(0), LongColumn.of(0));
+    t.world.await(t.services(t.node(0)).ingest().write(1, t.state().catalog().table(id), row));
+    t.write(0, 10, 1);
+    long kept = t.world.consensus().position();
+    t.world.consensus().commit(new CatalogCommand.DropTable(id));
+    t.write(10, 20, 1);
+    t.world.runFor(5_000);
+    goBack(t, kept, t.world.nodes());
+
+    KnownBug.shows("still waiting", () -> t.write(0, 20, 2));
+
+    t.world.consensus().commit(new CatalogCommand.DropTable(id));
+    t.write(0, 20, 2);
+    assertThat(t.winners()).isEqualTo(values(10, 20));
   }
 
   /** Waits until the rows are cut down to their keys. A duplicate gives the floor its number. */

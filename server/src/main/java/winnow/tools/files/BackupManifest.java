@@ -13,6 +13,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Presence;
 import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
@@ -108,6 +109,19 @@ public record BackupManifest(
     BackupCut earlier = BackupCut.FORMAT.open(Files.readAllBytes(file));
     List<Times> itsTimes = times.stream().filter(some -> some.to <= earlier.stampPages()).toList();
     return new BackupManifest(cluster, earlier, List.of(), parts, itsTimes);
+  }
+
+  static void checkEarlierCuts(Path folder) throws IOException {
+    try (var files = Files.newDirectoryStream(folder, EARLIER_CUT + "*[0-9a-f]")) {
+      for (Path file : files) {
+        try {
+          BackupCut.FORMAT.open(Files.readAllBytes(file));
+        } catch (WinnowException damaged) {
+          throw Problems.of(
+              file + " is damaged", "Delete it, unless a restore of that run has yet to end.");
+        }
+      }
+    }
   }
 
   long watermark() {

@@ -45,7 +45,10 @@ public final class Restore {
   /**
    * Checks the named tables, or all in the folder, and lists them as {@code --table} takes them.
    */
-  public void check() {
+  public void check() throws IOException {
+    if (whole) {
+      BackupManifest.checkEarlierCuts(folder);
+    }
     List<BackupTable> tables = whole ? all : chosen;
     check(tables);
     tables.forEach(saved -> out.println("  " + saved.describe()));
