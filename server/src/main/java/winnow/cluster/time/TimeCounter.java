@@ -14,6 +14,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Timeline;
 
 /**
@@ -61,7 +62,9 @@ public final class TimeCounter {
     if (!Objects.equals(stored, seen)) {
       countFrom(stored, host.nowMillis());
     }
-    watched |= stored != null && ledger.leader() != Network.NOBODY && !ledger.leads();
+    boolean follows = ledger.leader() != Network.NOBODY && !ledger.leads();
+    watched |=
+        follows && stored != null && !RestorationCommand.cameAfter(catalog, stored.watermark());
   }
 
   private synchronized void countFrom(@Nullable CountedTime time, long atMillis) {

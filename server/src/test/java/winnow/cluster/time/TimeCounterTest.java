@@ -6,6 +6,8 @@ import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.Command;
@@ -47,6 +49,30 @@ class TimeCounterTest implements Ledger {
     counter.advance(0);
     state = new RestorationCommand.Begin("backup").apply(state);
     assertThat(stoppedMillisOfAJump(counter)).isEqualTo(YEAR_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itDoesForANodeThatFollowedDuringTheRestore(boolean finished) {
+    counter().advance(0);
+    TimeCounter next = counter();
+    leader = OTHER;
+    next.follow();
+    state = new RestorationCommand.Begin("backup").apply(state);
+    next.follow();
+    if (finished) {
+      state = new RestorationCommand.Finish("backup", 0, 0, 100).apply(state);
+      next.follow();
+    }
+    leader = self();
+    assertThat(stoppedMillisOfAJump(next)).isEqualTo(YEAR_MILLIS);
+  }
+
+  @Test
+  void aFollowerKnowsThatARestoredClusterRanOnceItHasACountOfItsOwn() {
+    state = new RestorationCommand.Begin("backup").apply(state);
+    state = new RestorationCommand.Finish("backup", 0, 0, 100).apply(state);
+    assertThat(stoppedMillisOnceElectedAfter(OTHER)).isZero();
   }
 
   private long stoppedMillisOnceElectedAfter(int earlierLeader) {
