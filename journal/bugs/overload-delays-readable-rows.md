@@ -34,6 +34,9 @@ Now every write is acknowledged once it is readable. The estimates went, with `o
 | Their rounds a second | 30 | 87 |
 | 50 rows, among 400 feeds | 18 ms | 32 ms |
 
+**Cost of both fixes on the main job,** measured as below, with all others up to 2008c165. 0.6.0 stored 2.35, 2.89 and 2.96 million rows a second, and held the rate twice. This build stored 2.67, 2.76 and 2.58 million,
+and never held it. The longest time from acknowledged to readable was 609 ms for 0.6.0, and 119 ms for this build.
+
 **Cost of the first fix on the main job.** `winnow bench --rate 3M --keys random --rows 90M` on 32 cores, three times each in turn, with all other fixes up to 07b24d1c. Every answer was right.
 
 | | Million rows a second | Processor seconds | Rate held |

@@ -75,6 +75,14 @@ class FeedDefaultsTest {
             new Subscription(1, "s", "g", "b:1", "t", "t", List.of("id"), "UTC", stored).mapping())
         .isEqualTo(
             Mapping.of(
-                Map.of("map", "id = ref", "unknown_fields", "skip", "keys_are_numbers", "true")));
+                Map.of(
+                    "map",
+                    "id = ref",
+                    "unknown_fields",
+                    "skip",
+                    "keys_are_numbers",
+                    "true",
+                    "decimal_mark",
+                    ".")));
   }
 }
