@@ -40,7 +40,7 @@ class SemicolonMessagesTest {
 
   private static MessageRows subscribed(Map<String, String> more) {
     Map<String, String> options = new HashMap<>(more);
-    options.putAll(Map.of("format", "csv", "delimiter", ";", "round", "false"));
+    options.putAll(Map.of("format", "csv", "delimiter", ";", "round", "false", "strict", "true"));
     return new MessageRows(
         new Subscription(
             1, "s", "group", "unused:1", "topic", "t", List.of("k", "n"), "UTC", options),
