@@ -7,7 +7,7 @@
 **Cause.** The copy's rows really arrive later. Only a bound on `_seq` is held against a replacement or a restore.
 
 **Fix, for a job that keeps a row's arrival time.** `ArrivalPositions` searches for the time at which the comparison begins to hold. If a row arrived at just that millisecond, the time stands for the position after that row, and is checked as one.
-The times of rows that a backup lacks are gone, so between a backup and the first new row every whole millisecond counts that is no whole second. A comparison that reads `now()` or the like is a report's.
+The times of rows that a backup lacks are gone, so between a backup and the first new row every whole millisecond counts that is no whole second. A time that is computed from `now()` or the like is a report's.
 
 Refusing every time before the swap was dropped, since that refuses every report on the day.
 
@@ -17,4 +17,4 @@ The same holds for the one lost row in a thousand that arrived on a whole second
 
 **Tests.** `FollowingJobsTest.aJobThatGoesByArrivalSeesNo…` and `BackupGuardsTest.theArrivalTimeOfARow…`. `FollowingJobsTest.aJobThatGoesByItsOwnClock…` is expected to fail.
 
-**Cost.** A report from a fixed time before a swap is refused if a row arrived at just that millisecond: about one such time in 250 under steady load. On a replaced or restored table, such a bound takes about 55 evaluations and as many look-ups of a stamp.
+**Cost.** A report from a fixed time before a swap is refused if a row arrived at just that millisecond: about one such time in 250 under steady load. So is one from an odd millisecond between a backup and its restore. The two histories above apply, with the job's time a row's. `FollowingJobsTest.aReportMayStartAtAFixedTime…` and `BackupGuardsTest.aReportMayStartBetween…` are expected to fail. On a replaced or restored table, such a bound takes about 55 evaluations and as many look-ups of a stamp.

@@ -347,6 +347,88 @@ class FollowingJobsTest {
   }
 
   @Test
+  void norDoesOneThatHasTheClockForADefault() throws SQLException {
+    String since = "SELECT id FROM t WHERE arrival_time(_seq) > ";
+    String seen = swapAfterKeepingTheLastArrival();
+
+    for (String kept :
+        List.of(
+            "coalesce((SELECT max(at) FROM seen), current_date)",
+            "greatest(" + seen + ", now() - interval '1 day')",
+            "CASE WHEN now() > '2020-01-01' THEN " + seen + " ELSE now() END")) {
+      refused("22023", job, since + kept);
+    }
+    refused("22023", job, since + "(SELECT max(at) FROM seen WHERE at > current_date - 1)");
+    String firstRun = "coalesce((SELECT at FROM seen WHERE job = 2), current_date - 1)";
+    assertThat(rows(job, since + firstRun)).hasSize(2);
+  }
+
+  @Test
+  void norOneThatRoundsToMilliseconds() throws SQLException {
+    String seen = swapAfterKeepingTheLastArrival();
+
+    for (String form :
+        List.of(
+            "(extract(epoch FROM %s) * 1000)::bigint",
+            "(%s)::timestamptz(3)", "date_trunc('milliseconds', %s)")) {
+      for (String operator : List.of(" > ", " >= ")) {
+        String since = "SELECT id FROM t WHERE " + form.formatted("arrival_time(_seq)") + operator;
+        refused("22023", job, since + form.formatted(seen));
+        assertThat(rows(job, since + form.formatted(seen + " + interval '7 ms'"))).hasSize(2);
+      }
+    }
+  }
+
+  @Test
+  void aPositionThatIsComputedFromThePresentTableIsNotStale() throws SQLException {
+    swapAfterKeepingTheLastArrival();
+    String where = "SELECT id FROM t WHERE ";
+
+    for (String report :
+        List.of(
+            "_seq > (SELECT max(_seq) - 2 FROM t)",
+            "_seq + 2 > (SELECT max(_seq) FROM raw.t)",
+            "_seq BETWEEN (SELECT min(_seq) FROM t) AND (SELECT max(_seq) FROM t)",
+            "_seq >= (SELECT _seq FROM t ORDER BY _seq DESC LIMIT 1 OFFSET 1)",
+            "arrival_time(_seq) >= (SELECT max(arrival_time(_seq)) FROM t)")) {
+      assertThat(rows(job, where + report)).as(report).hasSize(2);
+      refused("22023", job, where + report + " AND _seq >= " + position);
+    }
+    for (String kept :
+        List.of(
+            "least(#, (SELECT max(_seq) FROM t))",
+            "(SELECT greatest(#, min(_seq)) FROM t)",
+            "(SELECT _seq FROM t WHERE id = 2)",
+            "(SELECT max(id) FROM t)",
+            "(SELECT max(_seq) FROM seen)")) {
+      refused("22023", job, where + "_seq >= " + kept.replace("#", Long.toString(position)));
+    }
+  }
+
+  @Test
+  void aReportMayStartAtAFixedTimeAtWhichARowArrived() throws SQLException {
+    String report =
+        "SELECT id FROM t WHERE arrival_time(_seq) >= " + swapAfterKeepingTheLastArrival();
+
+    KnownBug.shows("took the place of another", () -> assertThat(rows(admin, report)).hasSize(2));
+  }
+
+  @Test
+  void aReportMayStartAtTheFirstRowThatPassesAFilter() throws SQLException {
+    execute(admin, COPY + SWAP);
+    String report = "SELECT id FROM t WHERE _seq >= (SELECT min(_seq) FROM t WHERE id >= 1)";
+
+    KnownBug.shows("took the place of another", () -> assertThat(rows(admin, report)).hasSize(2));
+  }
+
+  private String swapAfterKeepingTheLastArrival() throws SQLException {
+    String seen = lastArrival();
+    execute(admin, "CREATE TABLE seen (PRIMARY KEY (job)) AS SELECT 1 AS job, " + seen + " AS at");
+    execute(admin, COPY + SWAP);
+    return seen;
+  }
+
+  @Test
   void aJobThatGoesByItsOwnClockSeesNoRowAgainAfterASwap() throws SQLException {
     String query = "SELECT id FROM t WHERE arrival_time(_seq) > interval '7 ms' + " + lastArrival();
     assertThat(rows(job, query)).isEmpty();

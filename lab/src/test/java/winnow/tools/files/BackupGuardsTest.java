@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
@@ -185,6 +186,29 @@ class BackupGuardsTest {
     assertThat(number(db, since + saved)).isEqualTo(100);
     assertThat(number(db, since + rows(db, last).getFirst())).isZero();
     assertThat(number(db, since + "now() - (now() - timestamptz " + lost + ")")).isEqualTo(100);
+  }
+
+  @Test
+  void aReportMayStartBetweenABackupAndItsRestore() throws Exception {
+    String count = "SELECT count(*) FROM t WHERE ";
+    String since = count + "arrival_time(_seq) > ";
+    create("");
+    insert("t", 1, 1);
+    run("backup", backup);
+    restoreIntoANewCluster();
+    insert("t", 2, 1);
+
+    String recent = "(SELECT max(arrival_time(_seq)) - interval '%d ms' FROM t)";
+    assertThat(number(db, since + recent.formatted(1))).isEqualTo(100);
+    assertThat(number(db, count + "_seq > (SELECT max(_seq) - 500 FROM t)")).isEqualTo(100);
+
+    // Of two neighbouring milliseconds, at most one is a whole second.
+    String fixed = "SELECT quote_literal(" + recent + "::text)";
+    String first = since + rows(db, fixed.formatted(1)).getFirst();
+    String second = since + rows(db, fixed.formatted(2)).getFirst();
+    KnownBug.shows(
+        "in a gap",
+        () -> assertThat(number(db, first)).isEqualTo(number(db, second)).isEqualTo(100));
   }
 
   @Test

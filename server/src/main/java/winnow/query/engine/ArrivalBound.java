@@ -1,10 +1,11 @@
 package winnow.query.engine;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static winnow.query.engine.LowerBounds.call;
 
 import java.util.List;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import winnow.base.row.Type;
 import winnow.query.plan.Expr;
 
@@ -12,21 +13,39 @@ import winnow.query.plan.Expr;
  * A comparison of a position with a value that is computed from one column. It bounds {@code _seq}
  * if that is the column, and the value comes from its {@code arrival_time}. That has no inverse, so
  * the comparison is tried on both ends of the expired rows.
- *
- * @param passes gives the comparison, for a value of the column and a position
  */
-record ArrivalBound(BinaryOperator<Expr> passes, boolean readsArrival) {
+record ArrivalBound(Comparison comparison, boolean strict, boolean readsArrival) {
+  /** Compares by {@code >} or {@code >=}, for a value of the column and a position. */
+  interface Comparison {
+    Expr of(String operator, Expr column, Expr position);
+  }
+
   /** The same for the column from which this expression computes the present one. */
   ArrivalBound through(Expr value) {
     return new ArrivalBound(
-        (column, position) -> passes.apply(value.substitute(_ -> column), position),
+        (operator, column, position) ->
+            comparison.of(operator, value.substitute(_ -> column), position),
+        strict,
         readsArrival || Plans.calls(value, Set.of("arrival_time")));
   }
 
-  /** The comparison, for a row that arrived at this time. */
+  /**
+   * Whether a time has reached the position: its millisecond has, or the next microsecond is past
+   * it. So this begins to hold at a row's own time, whichever way the value rounds to milliseconds.
+   */
   Expr at(long micros, Expr position) {
+    long wholeMilli = MILLISECONDS.toMicros(MICROSECONDS.toMillis(micros));
+    return call(
+        "or", comparedAt(">=", wholeMilli, position), comparedAt(">", micros + 1, position));
+  }
+
+  private Expr comparedAt(String operator, long micros, Expr position) {
     Expr time = Expr.Literal.of(micros, Type.TIMESTAMPTZ);
-    return withArrival(passes.apply(new Expr.Ref(0, Type.INT8), position), time);
+    return withArrival(comparison.of(operator, new Expr.Ref(0, Type.INT8), position), time);
+  }
+
+  private Expr passes(Expr column, Expr position) {
+    return comparison.of(strict ? ">" : ">=", column, position);
   }
 
   private static Expr withArrival(Expr expr, Expr time) {
@@ -44,10 +63,9 @@ record ArrivalBound(BinaryOperator<Expr> passes, boolean readsArrival) {
     Expr lastExpired = Expr.Literal.of(floor - 1, Type.INT8);
     Expr firstKept = Expr.Literal.of(floor, Type.INT8);
     // A number in a restore's gap has no time, and the next one's is no earlier.
-    Expr missesRows =
-        call("coalesce", passes.apply(lastExpired, position), passes.apply(firstKept, position));
+    Expr missesRows = call("coalesce", passes(lastExpired, position), passes(firstKept, position));
     return new Expr.Case(
-        List.of(passes.apply(first, position), missesRows),
+        List.of(passes(first, position), missesRows),
         List.of(first, lastExpired),
         first,
         Type.INT8);

@@ -10,13 +10,12 @@ import static winnow.query.engine.LowerBounds.uncast;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.value.Identifiers;
 import winnow.query.engine.LowerBounds.All;
 import winnow.query.engine.LowerBounds.Any;
 import winnow.query.engine.LowerBounds.Bound;
@@ -40,12 +39,6 @@ final class Followers {
   /** Each of many nested views that read a column twice doubles the bounds on it. */
   private static final int MOST_ADDED_BOUNDS = 20_000;
 
-  private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=", "=");
-
-  private static final Set<String> CLOCKS =
-      Identifiers.words(
-          "now current_timestamp transaction_timestamp statement_timestamp localtimestamp current_date");
-
   private final Query query;
   private final StartPositions positions;
   private final Function<Plan.Scan, VoidPositions> voidPositions;
@@ -53,7 +46,7 @@ final class Followers {
 
   private Followers(Query query, @Nullable String view, boolean takesTimes) {
     this.query = query;
-    this.voidPositions = scan -> new VoidPositions(query, scan, view);
+    this.voidPositions = scan -> new VoidPositions(query, scan, view, true);
     this.positions = new StartPositions(query, takesTimes);
   }
 
@@ -69,31 +62,26 @@ final class Followers {
 
   private static void check(
       Query query, Plan plan, @Nullable String view, Predicate<Expr> isNoBound) {
-    new Followers(query, view, false).checkAllBut(plan, isNoBound);
+    new Followers(query, view, false)
+        .checkAllBut(plan, expr -> LowerBounds.without(expr, isNoBound));
     if (Plans.calls(plan, "arrival_time")) {
-      new Followers(query, view, true).checkAllBut(plan, isNoBound.or(Followers::goesByTheClock));
+      new Followers(query, view, true)
+          .checkAllBut(plan, expr -> ClockBounds.without(LowerBounds.without(expr, isNoBound)));
     }
   }
 
-  /** As a report on the last hour does. No row gave it its time. */
-  private static boolean goesByTheClock(Expr expr) {
-    return expr instanceof Expr.Call call
-        && COMPARISONS.contains(call.function())
-        && Plans.calls(call, CLOCKS);
-  }
-
-  private void checkAllBut(Plan plan, Predicate<Expr> isNoBound) {
+  private void checkAllBut(Plan plan, UnaryOperator<Expr> hiding) {
     if (Plans.has(
         plan, each -> each instanceof Plan.Scan scan && voidPositions.apply(scan).mayExist())) {
-      check(withArguments(plan, isNoBound), OPEN);
+      check(withArguments(plan, hiding), OPEN);
     }
   }
 
   /** Binding it would also rewrite aggregates with DISTINCT, and hide their conditions. */
-  private Plan withArguments(Plan plan, Predicate<Expr> isNoBound) {
+  private Plan withArguments(Plan plan, UnaryOperator<Expr> hiding) {
     return plan.map(
-        input -> withArguments(input, isNoBound),
-        expr -> query.execution().foldIfSafe(LowerBounds.without(expr, isNoBound)));
+        input -> withArguments(input, hiding),
+        expr -> query.execution().foldIfSafe(hiding.apply(expr)));
   }
 
   private void check(Plan plan, Start above) {
@@ -213,12 +201,23 @@ final class Followers {
     return beneath(plan, side, value);
   }
 
+  private long firstSeqOf(Bound bound, VoidPositions voided) {
+    Plan source = bound.source();
+    if (source == null
+        || !new PresentPositions(voided.scan().table().id()).include(source, bound.position())) {
+      return positions.firstSeq(bound, voided);
+    }
+    VoidPositions expired = voided.onlyExpired();
+    long seq = positions.firstSeq(bound, expired);
+    return expired.refusal(seq) == null && voided.refusal(seq) != null ? 0 : seq;
+  }
+
   /** Of several alternatives, a void one counts. It is 0 where there is no bound. */
   private long firstSeq(Start start, Plan.Scan scan) {
     return switch (start) {
       case Bound bound ->
           isColumn(bound.value(), scan, Plan.Scan.SEQ)
-              ? positions.firstSeq(bound, voidPositions.apply(scan))
+              ? firstSeqOf(bound, voidPositions.apply(scan))
               : 0;
       case Deferred _ -> 0;
       case All all -> all.terms().stream().mapToLong(term -> firstSeq(term, scan)).max().orElse(0);

@@ -269,12 +269,18 @@ final class LowerBounds {
    * Either side may come from an arrival time, as in {@code interval '1 day' > now() - arrived}.
    */
   private static Start byArrival(Expr high, Expr low, boolean strict) {
-    String operator = strict ? ">" : ">=";
     return new All(
         List.of(
-            onOnlyColumn(high, low, null, new ArrivalBound((a, b) -> call(operator, a, b), false)),
             onOnlyColumn(
-                low, high, null, new ArrivalBound((a, b) -> call(operator, b, a), false))));
+                high,
+                low,
+                null,
+                new ArrivalBound((operator, a, b) -> call(operator, a, b), strict, false)),
+            onOnlyColumn(
+                low,
+                high,
+                null,
+                new ArrivalBound((operator, a, b) -> call(operator, b, a), strict, false))));
   }
 
   private static Start onOnlyColumn(

@@ -18,15 +18,20 @@ import winnow.query.read.ExpiredRows;
  * restore has replaced.
  *
  * @param view the one whose replacement counts, or null for all that has happened to the table
+ * @param mayBeStale false where a position is known to be of the present table and cluster
  */
-record VoidPositions(Query query, Plan.Scan scan, @Nullable String view) {
+record VoidPositions(Query query, Plan.Scan scan, @Nullable String view, boolean mayBeStale) {
+  VoidPositions onlyExpired() {
+    return new VoidPositions(query, scan, view, false);
+  }
+
   boolean ofTable() {
     return view == null;
   }
 
   boolean mayExist() {
-    return (showsWinners() && replacedAt() > 0)
-        || (ofTable() && (floor() > 0 || (showsWinners() && Restoration.hasGaps(catalog()))));
+    return (mayRepeatRows() && replacedAt() > 0)
+        || (ofTable() && (floor() > 0 || (mayRepeatRows() && Restoration.hasGaps(catalog()))));
   }
 
   private long floor() {
@@ -45,7 +50,7 @@ record VoidPositions(Query query, Plan.Scan scan, @Nullable String view) {
   @Nullable WinnowException refusal(long firstSeq) {
     if (ofTable() && firstSeq > 0 && firstSeq < floor()) {
       return ExpiredRows.missedByFollower(scan.table(), firstSeq, floor());
-    } else if (firstSeq <= floor() || !showsWinners()) {
+    } else if (firstSeq <= floor() || !mayRepeatRows()) {
       return null;
     } else if (firstSeq < replacedAt()) {
       return refusal(
@@ -110,8 +115,11 @@ record VoidPositions(Query query, Plan.Scan scan, @Nullable String view) {
   }
 
   /** Only winners come again in a copy, or when feeds resend what a backup lacks. */
-  private boolean showsWinners() {
-    return scan.mode() != Plan.Mode.EXCLUDED && scan.mode() != Plan.Mode.KEYS && readsNumbers(scan);
+  private boolean mayRepeatRows() {
+    return mayBeStale
+        && scan.mode() != Plan.Mode.EXCLUDED
+        && scan.mode() != Plan.Mode.KEYS
+        && readsNumbers(scan);
   }
 
   private static boolean readsNumbers(Plan.Scan scan) {
