@@ -23,3 +23,6 @@ No format changes: 0.6.0 ignores the property, and so does not stand in.
 **Limits.** A consumer that reaches the group's coordinator, but not a partition's leader, holds that partition for 30 s at a time and then leaves it to the others for 10 s. That case was not run.
 
 **Test.** `HalfCutConsumerTest`.
+
+**A gap in the fix.** `HalfCutConsumerTest` failed once in a full check, at its retry, after 20 s. By reading, a retry whose query could not reach the rejected rows counted each failed query as progress, and hid its stall during the next.
+`ConsumerProgressTest` shows that, and was seen failing.

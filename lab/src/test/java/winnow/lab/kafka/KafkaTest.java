@@ -484,9 +484,11 @@ class KafkaTest {
 
   static <T> void await(Callable<T> actual, T expected) throws Exception {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (!expected.equals(actual.call()) && System.nanoTime() < deadline) {
+    T seen = actual.call();
+    while (!expected.equals(seen) && System.nanoTime() < deadline) {
       Thread.sleep(200);
+      seen = actual.call();
     }
-    assertThat(actual.call()).isEqualTo(expected);
+    assertThat(seen).isEqualTo(expected);
   }
 }

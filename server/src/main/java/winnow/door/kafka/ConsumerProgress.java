@@ -41,6 +41,9 @@ final class ConsumerProgress {
     setUntimed(true);
     try {
       step.run();
+    } catch (RuntimeException failure) {
+      endRound(false);
+      throw failure;
     } finally {
       setUntimed(false);
     }
@@ -59,7 +62,7 @@ final class ConsumerProgress {
   /** Whether it hangs, or has had only trouble for as long. */
   synchronized boolean isStalled() {
     long now = clock.getAsLong();
-    boolean stalled = !untimed && now - soundMillis > PATIENCE_MILLIS;
+    boolean stalled = (troubled || !untimed) && now - soundMillis > PATIENCE_MILLIS;
     if (stalled) {
       stalledMillis = now;
     }
