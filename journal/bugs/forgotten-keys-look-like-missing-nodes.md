@@ -8,9 +8,9 @@
 
 **Fix.** It makes the same check when an extent that it needs is gone, and so gives `72000`. That needs the finalized upgrade, since no removal is noted before it.
 
-**Not tried.** Keeping the stubs for such a read.
+**Since then** such a read [keeps its stubs](keys-refused-on-an-idle-cluster.md), and a live read no longer starts over.
 
-**Test.** `ExpiryTest.aHalfReadCursorWhoseKeysAreForgottenEndsWholeOrWithARefusal`.
+**Test.** `ExpiryTest.aHalfReadCursorKeepsKeysThatAreForgotten`.
 
-**A plain count met it too.** `SpentKeysTest` polls `count(*)` of `keys.t` while the keys go, and failed once in a full check. A live read that has given no row now starts over (`ForgottenKeysTest.aLiveReadStartsOver…`).
-A first attempt restarted it within the engine, which works only while the watermark stands. `RestartedRead` plans it anew.
+**A plain count met it too.** `SpentKeysTest` polls `count(*)` of `keys.t` while the keys go, and failed once in a full check. A live read that has given no row then started over.
+A first attempt restarted it within the engine, which works only while the watermark stands. `RestartedRead` planned it anew.

@@ -10,7 +10,7 @@
 unless its filter leaves out the spent keys. The note is a new field, so that half holds once an upgrade is finalized.
 
 **Ways that lost.** Refusing every `as_of` once any key is forgotten would refuse today's watermark for ever. Giving each removal a sequence number needs a cluster that can store rows,
-which one with full disks cannot. So two live reads of an idle cluster can still list different keys under one watermark.
+which one with full disks cannot. It [was done later](keys-refused-on-an-idle-cluster.md), once full disks could take a number.
 
 **Test.** `ForgottenKeysTest`. A case of `SpentKeysTest` had counted 500 losers of an open day among the forgotten rows.
 

@@ -26,6 +26,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.ClosingCommand;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
@@ -73,6 +74,7 @@ final class ClosingClients {
   /** Every bound, by how many rows were numbered after its entry. */
   private final TreeMap<Long, Long> bounds = new TreeMap<>(Map.of(0L, ClosedPeriod.NO_BOUND));
 
+  private CompletableFuture<?> marker = CompletableFuture.completedFuture(true);
   private long nextId;
   private long seenUntil;
 
@@ -135,6 +137,13 @@ final class ClosingClients {
   /** All that scans have seen. */
   CompletableFuture<?> expireAll(SimNode node) {
     return write(node, new long[] {LAST_ID}, false, expiry());
+  }
+
+  /** Stands in for the leader's marker, which needs sessions. */
+  void takeAwaitedNumber(SimNode node) {
+    if (marker.isDone() && ForgottenStubs.awaitNumber(state())) {
+      marker = write(node, new long[] {LAST_ID}, false, new LifetimeCommand.TakeNumber());
+    }
   }
 
   private CatalogCommand closing(long day) {

@@ -119,7 +119,12 @@ final class Simulation {
     succeed("a read of the last rows", clients.scan(node));
     clients.review();
     succeed("the last expiry", clients.expireAll(node));
-    await(clients::leftOver, Invariant.SPENT_KEYS_GO);
+    await(
+        () -> {
+          clients.takeAwaitedNumber(node);
+          return clients.leftOver();
+        },
+        Invariant.SPENT_KEYS_GO);
     awaitRecovery();
   }
 

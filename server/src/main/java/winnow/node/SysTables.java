@@ -18,6 +18,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.HolderSet;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
@@ -245,7 +246,8 @@ final class SysTables {
 
   private static TableRow totals(LedgerState state, Table table, List<Extent> logs) {
     Segments.Sums frozen = state.extents().everOf(table.id());
-    Segments.Sums kept = state.extents().sumsOf(table.id());
+    Segments.Sums kept =
+        ForgottenStubs.freedAt(state, table.id(), state.watermark()).extents().sumsOf(table.id());
     RowFloor floor = state.catalog().floorOf(table.id());
     long unsaved = UnsavedKeys.of(state.catalog().properties(), table.id()).rows();
     return new TableRow(

@@ -240,11 +240,11 @@ final class Years {
             .filter(stub -> stub.endSeq() <= freed && stub.times().greatest() < bound)
             .map(Frozen::id)
             .toList();
-    commit(new ArchiveCommand.RemoveStubs(table, ids, bound));
+    commit(new ArchiveCommand.RemoveStubs(table, ids, bound, false));
     Archive archive = state.extents().archiveOf(table);
     for (Volume volume : archive.volumes()) {
       if (volume.bounds().endSeq() <= freed && volume.bounds().times().greatest() < bound) {
-        commit(new ArchiveCommand.RemoveVolume(volume, list(volume).shares(archive), bound));
+        commit(new ArchiveCommand.RemoveVolume(volume, list(volume).shares(archive), bound, false));
         lists.remove(volume);
       }
     }

@@ -198,7 +198,7 @@ class ExpiryTest {
   }
 
   @Test
-  void aHalfReadCursorWhoseKeysAreForgottenEndsWholeOrWithARefusal() throws Exception {
+  void aHalfReadCursorKeepsKeysThatAreForgotten() throws Exception {
     start("extent.rows=20000", "expiry.graceMillis=0");
     execute(db, "CREATE TABLE t (day int, id text, PRIMARY KEY (day, id))");
     for (int from = 0; from < 400_000; from += 20_000) {
@@ -213,12 +213,12 @@ class ExpiryTest {
       assertThat(rows(reader, "FETCH 10 FROM c")).hasSize(10);
       execute(db, "ALTER TABLE t CLOSE day BEFORE 2");
       await("SELECT forgotten_rows = 400000 FROM sys.tables");
-      try {
-        assertThat(rows(reader, "FETCH ALL FROM c")).hasSize(399_990);
-      } catch (SQLException refusal) {
-        assertThat(refusal.getSQLState()).isEqualTo(EXPIRED);
-      }
+      assertThat(rows(db, "TABLE keys.t")).isEmpty();
+      Pause.millis(2000);
+
+      assertThat(rows(reader, "FETCH ALL FROM c")).hasSize(399_990);
     }
+    await("SELECT count(*) = 0 FROM sys.extents WHERE raw_rows > 0");
   }
 
   @Test

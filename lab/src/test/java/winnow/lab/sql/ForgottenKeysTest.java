@@ -10,12 +10,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -45,7 +46,15 @@ class ForgottenKeysTest {
     execute(db, "INSERT INTO t VALUES ('kept', 2, 1), ('kept', 2, 2), ('kept', 2, 2)");
     execute(past, "SET winnow.as_of = " + number(db, "SELECT watermark()"));
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + floor);
-    await("SELECT forgotten_rows > 0 FROM sys.tables");
+    awaitFreedStubs("t");
+  }
+
+  private static void awaitFreedStubs(String table) throws SQLException {
+    await(
+        """
+        SELECT forgotten_rows > 0 AND extents = (SELECT count(*) FROM sys.extents WHERE table_name = '%1$s')
+        FROM sys.tables WHERE name = '%1$s'"""
+            .formatted(table));
   }
 
   private static void await(String condition) throws SQLException {
@@ -84,13 +93,12 @@ class ForgottenKeysTest {
     try (Connection export = node.connect(0)) {
       execute(export, "SET winnow.as_of = " + number(db, "SELECT watermark()"));
 
-      KnownBug.shows(
-          "forgotten since", () -> assertThat(rows(export, "TABLE keys.idle")).isEmpty());
+      assertThat(rows(export, "TABLE keys.idle")).isEmpty();
     }
   }
 
   @Test
-  void aLiveReadStartsOverIfKeysGoUnderIt() throws SQLException {
+  void aLiveReadIsAnsweredIfKeysGoUnderIt() throws SQLException {
     execute(db, "CREATE TABLE live (day int PRIMARY KEY); INSERT INTO live VALUES (1)");
     execute(db, "ALTER TABLE live EXPIRE BEFORE " + number(db, "SELECT watermark()"));
     execute(db, "ALTER TABLE live CLOSE day BEFORE 2");
@@ -103,7 +111,6 @@ class ForgottenKeysTest {
     assertThat(keys).isZero();
   }
 
-  /** The watermark stays the same throughout. */
   @Test
   void onlyABlockThatBeganBeforeTheKeysWentIsRefused() throws SQLException {
     execute(db, "CREATE TABLE u (day int PRIMARY KEY); INSERT INTO u VALUES (1)");
@@ -112,11 +119,38 @@ class ForgottenKeysTest {
       execute(block, "SET winnow.fresh = on; BEGIN");
       assertThat(number(block, "SELECT count(*) FROM keys.u")).isEqualTo(1);
       execute(db, "ALTER TABLE u CLOSE day BEFORE 2");
-      await("SELECT forgotten_rows > 0 FROM sys.tables WHERE name = 'u'");
+      awaitFreedStubs("u");
 
       refused("72000", block, "SELECT count(*) FROM keys.u");
       execute(block, "ROLLBACK; BEGIN; SELECT watermark()");
       assertThat(number(block, "SELECT count(*) FROM keys.u")).isZero();
+    }
+  }
+
+  @Test
+  void oneWatermarkHasOneAnswerWhileManyStubsGo(@TempDir Path folder) throws Exception {
+    try (EmbeddedNode many =
+            EmbeddedNode.start(
+                folder, "extent.rows=10", "store.volumeSegments=2", "expiry.graceMillis=1000");
+        Connection live = many.connect(0)) {
+      execute(live, "CREATE TABLE t (id int PRIMARY KEY)");
+      for (int from = 0; from < 200; from += 10) {
+        execute(live, "INSERT INTO t SELECT g + " + from + " FROM generate_series(0, 9) g");
+      }
+      execute(live, "ALTER TABLE t EXPIRE BEFORE " + number(live, "SELECT watermark()"));
+      execute(live, "ALTER TABLE t CLOSE id BEFORE 200");
+
+      Map<String, String> counts = new HashMap<>();
+      while (number(live, "SELECT count(*) FROM sys.extents WHERE raw_rows > 0") > 0) {
+        String[] answer =
+            rows(live, "SELECT watermark() || ' ' || count(*) FROM keys.t")
+                .getFirst()
+                .split(" ", 2);
+        assertThat(answer[1])
+            .as("the keys at watermark " + answer[0])
+            .isEqualTo(counts.computeIfAbsent(answer[0], _ -> answer[1]));
+      }
+      assertThat(rows(live, "TABLE keys.t")).isEmpty();
     }
   }
 

@@ -48,7 +48,7 @@ class SpentKeysTest {
       execute(db, CLOSE);
       expire(db);
 
-      await(() -> number(db, INDEXED) == 1000);
+      awaitOnlyKeys(db, 1000);
       await(() -> Folders.files(dir).stream().filter(SpentKeysTest::isSegment).count() == 2);
       await(() -> number(db, KEY_BYTES) < keyBytes / 2);
       assertThat(number(db, "SELECT count(*) FROM keys.t")).isEqualTo(1000);
@@ -115,7 +115,7 @@ class SpentKeysTest {
       long before = number(db, "SELECT watermark()");
       execute(db, CLOSE);
       expire(db);
-      await(() -> number(db, INDEXED) == 1000);
+      awaitOnlyKeys(db, 1000);
 
       execute(
           db,
@@ -201,6 +201,20 @@ class SpentKeysTest {
 
   private static void expire(Connection db) throws SQLException {
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+  }
+
+  /**
+   * The number from which keys are forgotten is a row of a dropped table. One key is not worth a
+   * rewrite, so it may stay until another drop causes one.
+   */
+  private static void awaitOnlyKeys(Connection db, long keys) throws Exception {
+    await(() -> number(db, "SELECT forgotten_rows FROM sys.tables") > 0);
+    String markers = "SELECT watermark - floor - 1 FROM sys.tables";
+    await(() -> number(db, INDEXED) <= keys + number(db, markers));
+    execute(db, "CREATE TABLE dropped (id int PRIMARY KEY)");
+    execute(db, "INSERT INTO dropped SELECT generate_series(1, " + keys + ")");
+    execute(db, "DROP TABLE dropped");
+    await(() -> number(db, INDEXED) == keys);
   }
 
   private static boolean isSegment(Path file) {

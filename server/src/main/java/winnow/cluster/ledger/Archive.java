@@ -24,9 +24,10 @@ public final class Archive {
    * What has left the table for good, from the archive or from among its newer segments.
    *
    * @param lastId the highest id in any of those volumes, or -1
+   * @param forgotten what is to leave next, oldest first. The other fields do not count it yet.
    */
-  record Removed(Segments.Sums stubs, int volumes, long lastId) {
-    static final Removed NONE = new Removed(Segments.Sums.ZERO, 0, -1);
+  record Removed(Segments.Sums stubs, int volumes, long lastId, List<ForgottenStubs> forgotten) {
+    static final Removed NONE = new Removed(Segments.Sums.ZERO, 0, -1, List.of());
   }
 
   private final TreePMap<Long, Lot> lots;
@@ -100,6 +101,19 @@ public final class Archive {
     return removed.stubs;
   }
 
+  /** Oldest first. They may be archived or not. */
+  public List<ForgottenStubs> forgotten() {
+    return removed.forgotten;
+  }
+
+  Archive withForgotten(List<ForgottenStubs> changed) {
+    return new Archive(
+        lots,
+        volumes,
+        new Removed(removed.stubs, removed.volumes, removed.lastId, changed),
+        levels);
+  }
+
   public Segments.Sums sums() {
     return sums;
   }
@@ -144,7 +158,8 @@ public final class Archive {
 
   /** Notes stubs that were removed before they were archived. */
   Archive counting(Segments.Sums stubs) {
-    Removed more = new Removed(removed.stubs.plus(stubs), removed.volumes, removed.lastId);
+    Removed more =
+        new Removed(removed.stubs.plus(stubs), removed.volumes, removed.lastId, removed.forgotten);
     return new Archive(lots, volumes, more, levels);
   }
 
@@ -161,7 +176,7 @@ public final class Archive {
     return new Archive(
         left,
         volumes.stream().filter(other -> !other.equals(volume)).toList(),
-        new Removed(stubs, removed.volumes + 1, lastId));
+        new Removed(stubs, removed.volumes + 1, lastId, removed.forgotten));
   }
 
   private static List<List<Bounds>> levelsOf(List<Volume> volumes) {

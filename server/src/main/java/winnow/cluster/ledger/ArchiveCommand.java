@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.catalog.TableLifetime;
 
 /** How segments leave the ledger's state, and how they change holders afterwards. */
@@ -34,10 +36,11 @@ public sealed interface ArchiveCommand extends Command {
               && ids.size() == lots.size()
               && Comparators.isInStrictOrder(ids, Long::compare),
           "the volume is malformed");
+      Segments kept = extents.unforgottenOf(table);
       List<Frozen> segments = new ArrayList<>();
       Map<Long, Lot> grown = new HashMap<>();
       for (int i = 0; i < ids.size(); i++) {
-        Frozen segment = extents.frozenOf(table).get(ids.get(i));
+        Frozen segment = kept.get(ids.get(i));
         HolderRules.require(segment != null, "a segment is gone");
         segments.add(requireNonNull(segment));
         long id = lots.get(i);
@@ -65,12 +68,12 @@ public sealed interface ArchiveCommand extends Command {
    * Removes stubs that are not archived, once all their keys are {@link TableLifetime#spent}.
    *
    * @param bound below which all their rows lie in the closed column
-   * @param noted whether it leaves a {@link StubRemoval}
+   * @param deferred whether they only become {@link ForgottenStubs}, which 0.6.0 lacks
    */
-  record RemoveStubs(long table, List<Long> ids, long bound, boolean noted)
+  record RemoveStubs(long table, List<Long> ids, long bound, boolean deferred)
       implements ArchiveCommand {
     public RemoveStubs(long table, List<Long> ids, long bound) {
-      this(table, ids, bound, StubRemoval.canBeNoted());
+      this(table, ids, bound, ClusterLevel.current() > ClusterLevel.FIRST);
     }
 
     @Override
@@ -78,15 +81,16 @@ public sealed interface ArchiveCommand extends Command {
       List<Frozen> stubs =
           ids.stream()
               .distinct()
-              .map(state.extents().frozenOf(table)::get)
+              .map(state.extents().unforgottenOf(table)::get)
               .filter(Objects::nonNull)
               .toList();
       stubs.forEach(stub -> requireSpent(state, table, stub.endSeq(), bound));
       if (stubs.isEmpty()) {
         return state;
       }
-      LedgerState next = state.with(state.extents().without(table, stubs));
-      return noted ? StubRemoval.noted(next, table) : next;
+      List<Long> found = stubs.stream().map(Frozen::id).toList();
+      return remove(
+          state, table, new ForgottenStubs(unread(state), found, null, List.of()), deferred);
     }
   }
 
@@ -95,21 +99,48 @@ public sealed interface ArchiveCommand extends Command {
    *
    * @param shares its list's {@link SegmentList#shares}
    */
-  record RemoveVolume(Volume volume, List<Lot> shares, long bound, boolean noted)
+  record RemoveVolume(Volume volume, List<Lot> shares, long bound, boolean deferred)
       implements ArchiveCommand {
     public RemoveVolume(Volume volume, List<Lot> shares, long bound) {
-      this(volume, shares, bound, StubRemoval.canBeNoted());
+      this(volume, shares, bound, ClusterLevel.current() > ClusterLevel.FIRST);
     }
 
     @Override
     public LedgerState apply(LedgerState state) {
-      if (!volume.equals(state.extents().archiveOf(volume.table()).volume(volume.number()))) {
+      long table = volume.table();
+      Archive archive = state.extents().archiveOf(table);
+      if (!volume.equals(archive.volume(volume.number()))
+          || archive.forgotten().stream().anyMatch(stubs -> volume.equals(stubs.volume()))) {
         return state;
       }
-      requireSpent(state, volume.table(), volume.bounds().endSeq(), bound);
-      LedgerState next = state.with(state.extents().without(volume, shares));
-      return noted ? StubRemoval.noted(next, volume.table()) : next;
+      requireSpent(state, table, volume.bounds().endSeq(), bound);
+      return remove(
+          state, table, new ForgottenStubs(unread(state), List.of(), volume, shares), deferred);
     }
+  }
+
+  /** Removes the stubs that are forgotten by a watermark. Earlier reads of their keys then fail. */
+  record FreeStubs(long table, long watermark) implements ArchiveCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      HolderRules.require(watermark <= state.watermark(), "live reads still show those keys");
+      return ForgottenStubs.freedAt(state, table, watermark);
+    }
+  }
+
+  /** The first watermark that no read can have had. */
+  private static long unread(LedgerState state) {
+    return state.order().numbered() + 1;
+  }
+
+  private static LedgerState remove(
+      LedgerState state, long table, ForgottenStubs stubs, boolean deferred) {
+    Extents extents = state.extents();
+    Stream<ForgottenStubs> earlier = extents.archiveOf(table).forgotten().stream();
+    return state.with(
+        deferred
+            ? extents.withForgotten(table, Stream.concat(earlier, Stream.of(stubs)))
+            : stubs.removeFrom(extents, table));
   }
 
   private static void requireSpent(LedgerState state, long table, long endSeq, long bound) {

@@ -124,7 +124,8 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
 
   /** Whether it can be applied only along with rows. See {@link NameChanges#needsNumber}. */
   public boolean needsNumber(LedgerState state) {
-    return names(state, change(state)).needsNumber();
+    return names(state, change(state)).needsNumber()
+        || steps.stream().anyMatch(step -> step.command instanceof LifetimeCommand.TakeNumber);
   }
 
   /** The state with the steps taken. Throws what the ledger would reject them with. */

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -58,6 +59,13 @@ public record Extents(
    */
   public Segments frozenOf(long table) {
     return frozen.getOrDefault(table, Segments.EMPTY);
+  }
+
+  /** The same, less its {@link ForgottenStubs}. */
+  Segments unforgottenOf(long table) {
+    List<Long> ids =
+        archiveOf(table).forgotten().stream().flatMap(stubs -> stubs.ids().stream()).toList();
+    return ids.isEmpty() ? frozenOf(table) : frozenOf(table).minus(ids);
   }
 
   public Archive archiveOf(long table) {
@@ -128,6 +136,11 @@ public record Extents(
         frozen,
         archives.plus(table, archiveOf(table).with(lot.withHolders(holders))),
         plus(plus(sets, lot.holders(), lot.sums().negated()), holders, lot.sums()));
+  }
+
+  Extents withForgotten(long table, Stream<ForgottenStubs> all) {
+    return new Extents(
+        unfrozen, frozen, archives.plus(table, archiveOf(table).withForgotten(all.toList())), sets);
   }
 
   Extents without(long table, List<Frozen> stubs) {

@@ -82,6 +82,19 @@ public sealed interface LifetimeCommand extends CatalogCommand {
     }
   }
 
+  /** Changes nothing, but its commit moves the watermark on, for {@link ForgottenStubs}. */
+  record TakeNumber() implements LifetimeCommand {
+    @Override
+    public boolean canForbidWrites() {
+      return false;
+    }
+
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return state;
+    }
+  }
+
   /** Keeps a rule from expiring rows after an admin has changed it. */
   record RequireRetention(long table, String retention) implements LifetimeCommand {
     @Override

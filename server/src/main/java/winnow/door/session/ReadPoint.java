@@ -65,7 +65,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
       session.notify(
           Notice.note("the watermark is " + lagMillis / 1000 + " s behind acknowledged rows"));
     }
-    return new ReadPoint(state, transaction.pin(state.watermark(), state.index()), false);
+    return new ReadPoint(state, transaction.pin(state.watermark()), false);
   }
 
   static ReadPoint at(Sessions node, LedgerState read, long asOf) {

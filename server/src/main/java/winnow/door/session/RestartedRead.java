@@ -8,25 +8,19 @@ import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
-import winnow.cluster.ledger.StubRemoval;
 import winnow.query.exec.function.CatalogArguments;
 
-/**
- * A read that starts over if it loses a table before its first batch, as when that is replaced. A
- * live one also does if it loses spent keys.
- */
+/** A read that starts over if it loses a table before its first batch, as when that is replaced. */
 final class RestartedRead implements Batches {
   private static final int MOST_RESTARTS = 8;
 
   private final Supplier<Batches> start;
   private final BooleanSupplier mayRestart;
-  private final boolean live;
   private Batches rows;
   private int restarts;
   private boolean begun;
 
-  RestartedRead(Supplier<Batches> start, BooleanSupplier mayRestart, boolean live) {
-    this.live = live;
+  RestartedRead(Supplier<Batches> start, BooleanSupplier mayRestart) {
     this.start = start;
     this.mayRestart = mayRestart;
     rows = open();
@@ -72,10 +66,9 @@ final class RestartedRead implements Batches {
   }
 
   private boolean isLoss(WinnowException failure) {
-    boolean ofTable =
-        failure.state().equals(SqlState.UNDEFINED_TABLE)
-            && !CatalogArguments.isUnknownName(failure);
-    return (ofTable || (live && StubRemoval.isRefusal(failure))) && mayRestart.getAsBoolean();
+    return failure.state().equals(SqlState.UNDEFINED_TABLE)
+        && !CatalogArguments.isUnknownName(failure)
+        && mayRestart.getAsBoolean();
   }
 
   @Override

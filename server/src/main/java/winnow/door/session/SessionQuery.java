@@ -163,8 +163,7 @@ public final class SessionQuery {
           session.transaction().unpin();
           return attempt(arguments, isOnlyReader);
         },
-        isOnlyReader,
-        session.variables().asOf() == null);
+        isOnlyReader);
   }
 
   /** What a block learns of its tables must hold for its later reads of them. */
@@ -224,8 +223,7 @@ public final class SessionQuery {
                     table -> !outsider || mayRead(access, state.catalog(), table),
                     mayMove == null || variables.asOf() != null || state != real
                         ? null
-                        : (later, to) -> mayMove.getAsBoolean() && move(real, later, to),
-                    variables.asOf() == null ? transaction.pinnedIndex() : 0));
+                        : (later, to) -> mayMove.getAsBoolean() && move(real, later, to)));
     return outsider && plan.viewsMayFail() ? new ValuelessErrors(rows) : rows;
   }
 
@@ -240,7 +238,7 @@ public final class SessionQuery {
       return false;
     }
     session.transaction().unpin();
-    session.transaction().pin(watermark, later.index());
+    session.transaction().pin(watermark);
     return true;
   }
 

@@ -148,10 +148,7 @@ final class Query {
     // Only now is the watermark settled, and with it each floor.
     if (context.checksPositions()) {
       Followers.requireStartsKept(this, plan);
-      Plans.scans(bound)
-          .forEach(
-              scan ->
-                  ExpiredRows.requireKeysKept(state(), watermark(), context.sinceIndex(), scan));
+      Plans.scans(bound).forEach(scan -> ExpiredRows.requireKeysKept(state(), watermark(), scan));
     }
     return new PlanSplitter(this, true).split(bound);
   }

@@ -109,7 +109,6 @@ public interface QueryEngine {
    * @param mayRead tells by its id whether this user may read one of the query's tables whole
    * @param move is asked before the first row whether the query may read at a later watermark,
    *     which a state has reached, and the query then does. Null if its watermark is fixed.
-   * @param sinceIndex of the state from which its reader got the watermark, or 0 if it named it
    */
   record Context(
       LedgerState state,
@@ -120,32 +119,7 @@ public interface QueryEngine {
       Map<String, String> settings,
       UnaryOperator<Catalog> shown,
       LongPredicate mayRead,
-      @Nullable BiPredicate<LedgerState, Long> move,
-      long sinceIndex) {
-    /** For a reader that allows for keys that go meanwhile. */
-    public Context(
-        LedgerState state,
-        long watermark,
-        ZoneId zone,
-        long nowMicros,
-        long statementMicros,
-        Map<String, String> settings,
-        UnaryOperator<Catalog> shown,
-        LongPredicate mayRead,
-        @Nullable BiPredicate<LedgerState, Long> move) {
-      this(
-          state,
-          watermark,
-          zone,
-          nowMicros,
-          statementMicros,
-          settings,
-          shown,
-          mayRead,
-          move,
-          Long.MAX_VALUE);
-    }
-
+      @Nullable BiPredicate<LedgerState, Long> move) {
     public Context(
         LedgerState state,
         long watermark,
@@ -177,16 +151,7 @@ public interface QueryEngine {
       Map<String, String> changed = new HashMap<>(settings);
       changed.put("winnow.cache", "off");
       return new Context(
-          state,
-          watermark,
-          zone,
-          nowMicros,
-          statementMicros,
-          changed,
-          shown,
-          mayRead,
-          move,
-          sinceIndex);
+          state, watermark, zone, nowMicros, statementMicros, changed, shown, mayRead, move);
     }
 
     /** The same at a later state's watermark, or this if it has to stay. */
@@ -197,17 +162,7 @@ public interface QueryEngine {
     /** The same for any watermark that the state has reached. */
     Context movedTo(LedgerState later, long to) {
       return to > watermark && move != null && move.test(later, to)
-          ? new Context(
-              later,
-              to,
-              zone,
-              nowMicros,
-              statementMicros,
-              settings,
-              shown,
-              mayRead,
-              move,
-              later.index())
+          ? new Context(later, to, zone, nowMicros, statementMicros, settings, shown, mayRead, move)
           : this;
     }
   }

@@ -2,8 +2,8 @@ package winnow.query.read;
 
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.StubRemoval;
 import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.TableLifetime;
@@ -36,16 +36,10 @@ public final class ExpiredRows {
     return floor.at(watermark);
   }
 
-  /**
-   * Refuses a scan of {@code keys.*} that may lack keys which its watermark has shown.
-   *
-   * @param sinceIndex of the state from which its reader got the watermark
-   */
-  public static void requireKeysKept(
-      LedgerState state, long watermark, long sinceIndex, Plan.Scan scan) {
-    StubRemoval removal =
-        scan.mode() == Plan.Mode.KEYS ? StubRemoval.last(state.catalog(), scan.table().id()) : null;
-    if (removal == null || !removal.follows(watermark, sinceIndex)) {
+  /** Refuses a scan of {@code keys.*} that may lack keys which its watermark has shown. */
+  public static void requireKeysKept(LedgerState state, long watermark, Plan.Scan scan) {
+    if (scan.mode() != Plan.Mode.KEYS
+        || watermark >= ForgottenStubs.wholeFrom(state.catalog(), scan.table().id())) {
       return;
     }
     TableLifetime lifetime = state.catalog().objects().lifetimeOf(scan.table().id());
@@ -59,8 +53,9 @@ public final class ExpiredRows {
                         && one instanceof Condition.OnLongs values
                         && !values.passesAny(Long.MIN_VALUE, bound - 1));
     if (!skipsSpent && pushdown.firstSeq() < lifetime.floor().freed()) {
-      throw StubRemoval.refusal(
-          watermark,
+      throw new WinnowException(
+          RowFloor.EXPIRED,
+          "keys that this read needs at watermark " + watermark + " have been forgotten since",
           "Read at a later watermark, or only the keys from %s on."
               .formatted(lifetime.closed().text(scan.table(), bound)));
     }

@@ -276,7 +276,7 @@ public final class Read implements AutoCloseable {
     if (needs.stream()
         .anyMatch(need -> tiling.lacks(need.extent) && !holders.containsKey(need.extent))) {
       try {
-        ExpiredRows.requireKeysKept(shared.ledger().state(), plan.watermark(), 0, fragment.scan());
+        ExpiredRows.requireKeysKept(shared.ledger().state(), plan.watermark(), fragment.scan());
       } catch (WinnowException forgotten) {
         fail(forgotten);
         return;

@@ -11,6 +11,7 @@ import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.TimeSpan;
@@ -41,8 +42,10 @@ public record ReadPlan(
     long endSeq = Math.min(watermark, pushdown.endSeq());
     long floor = ExpiredRows.floorFor(state, watermark, scan, pushdown, firstSeq);
     long firstShown = Math.max(firstSeq, floor);
+    LedgerState shown =
+        scan.mode() == Plan.Mode.KEYS ? ForgottenStubs.freedAt(state, table, watermark) : state;
     return volumes
-        .overlapping(state, table, firstShown, endSeq, times -> mayPass(times, scan, pushdown))
+        .overlapping(shown, table, firstShown, endSeq, times -> mayPass(times, scan, pushdown))
         .thenApply(
             segments ->
                 new ReadPlan(

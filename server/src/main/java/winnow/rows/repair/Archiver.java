@@ -14,6 +14,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Extents;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -63,7 +64,7 @@ final class Archiver {
     for (long table :
         ImmutableList.copyOf(
             Iterables.concat(large.tailSet(lastTable, false), large.headSet(lastTable, true)))) {
-      VolumePlan plan = VolumePlan.next(state.extents(), table, size);
+      VolumePlan plan = VolumePlan.next(ForgottenStubs.allFreed(state, table), table, size);
       if (plan == null) {
         large.remove(table);
         continue;

@@ -1,5 +1,6 @@
 package winnow.rows.repair;
 
+import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,13 +9,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Setting;
+import winnow.cluster.ledger.Archive;
+import winnow.cluster.ledger.ArchiveCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
@@ -25,7 +28,8 @@ import winnow.cluster.ledger.catalog.TableLifetime;
 /**
  * Has the leader free expired rows a while after the floor has passed them, so that queries and
  * blocks which began just before can finish. The wait only spares them a refusal. A {@link RowHold}
- * lengthens it, and so does a running read that needs the rows.
+ * lengthens it, and so does a running read that needs the rows. {@link ForgottenStubs} wait for
+ * reads in the same way.
  */
 final class ExpiryGrace {
   /** Readers are asked again after a tenth of the time that they have been waited for, or this. */
@@ -34,8 +38,8 @@ final class ExpiryGrace {
   /** A node that is paused or cut off may still have readers. It gets this many times the grace. */
   private static final int GRACES_FOR_SILENCE = 3;
 
-  /** When a move of a floor was first seen, and the first watermark at which it holds. */
-  private record Move(long seenMillis, long since) {}
+  /** When a table was first seen to hide rows or keys, and from which watermark on. */
+  private record Move(long table, long seenMillis, long since) {}
 
   private final Host host;
   private final Ledger ledger;
@@ -46,15 +50,20 @@ final class ExpiryGrace {
 
   private final ReaderPoll readers;
 
-  /** The moves of floors that are not freed yet. Later moves come later. */
-  private Map<LifetimeCommand.Free, Move> moves = Map.of();
+  /** The moves that are not freed yet, by what frees them. Later moves come later. */
+  private Map<Command, Move> moves = Map.of();
 
   /** When this leader first found each move due, or last knew of a read that needs its rows. */
-  private final Map<LifetimeCommand.Free, Long> neededMillis = new HashMap<>();
+  private final Map<Command, Long> neededMillis = new HashMap<>();
 
-  private final Map<LifetimeCommand.Free, Long> heldMillis = new HashMap<>();
+  private final Map<Command, Long> heldMillis = new HashMap<>();
   private @Nullable RowHold seenHold;
   private Map<Long, TableLifetime> seen = Map.of();
+  private Map<Long, Archive> seenArchives = Map.of();
+
+  /** The next watermark at which live reads will stop showing some stubs. */
+  private long nextSince = Long.MAX_VALUE;
+
   private CompletableFuture<?> proposed = CompletableFuture.completedFuture(true);
 
   ExpiryGrace(Host host, Ledger ledger) {
@@ -66,14 +75,15 @@ final class ExpiryGrace {
   }
 
   void advance(LedgerState state) {
-    noteMoves(state.catalog().objects().lifetimes());
+    noteMoves(state);
     noteHold(RowHold.in(state.catalog()));
     readers.collect(state.cluster());
     neededMillis.keySet().retainAll(ledger.leads() ? moves.keySet() : Set.of());
     if (moves.isEmpty() || !ledger.leads() || !proposed.isDone()) {
       return;
     }
-    Map<Long, Command> byTable = new TreeMap<>();
+    Map<Long, Command> rowsByTable = new TreeMap<>();
+    Map<Long, Command> stubsByTable = new TreeMap<>();
     Set<Long> open = new TreeSet<>();
     long now = host.nowMillis();
     moves.forEach(
@@ -84,14 +94,16 @@ final class ExpiryGrace {
             return;
           }
           boolean mayHold = lateMillis < mostHoldMillis;
-          boolean isRead = readers.isReadBelow(free.table(), move.since);
+          boolean isRead = readers.isReadBelow(move.table, move.since);
           long needed = isRead ? now : neededMillis.getOrDefault(free, now);
           neededMillis.put(free, needed);
           if (!mayHold || !isRead) {
-            List<Extent> awaited = free.awaited(state);
+            List<Extent> awaited =
+                free instanceof LifetimeCommand.Free rows ? rows.awaited(state) : List.of();
             awaited.stream().filter(log -> !log.closed()).forEach(log -> open.add(log.id()));
             if (awaited.isEmpty() && (!mayHold || hasHeardEnough(move, now - needed))) {
-              byTable.put(free.table(), free);
+              (free instanceof LifetimeCommand.Free ? rowsByTable : stubsByTable)
+                  .put(move.table, free);
               return;
             }
           }
@@ -100,7 +112,10 @@ final class ExpiryGrace {
         });
     proposed =
         CompletableFuture.allOf(
-            Stream.concat(open.stream().map(ExtentCommand.Close::new), byTable.values().stream())
+            Streams.concat(
+                    open.stream().map(ExtentCommand.Close::new),
+                    rowsByTable.values().stream(),
+                    stubsByTable.values().stream())
                 .map(ledger::propose)
                 .toArray(CompletableFuture[]::new));
   }
@@ -126,24 +141,35 @@ final class ExpiryGrace {
   }
 
   @SuppressWarnings("ReferenceEquality") // The ledger never changes a map in place.
-  private void noteMoves(Map<Long, TableLifetime> now) {
-    if (now == seen) {
+  private void noteMoves(LedgerState state) {
+    if (state.catalog().objects().lifetimes() == seen
+        && state.extents().archives() == seenArchives
+        && state.watermark() < nextSince) {
       return;
     }
-    seen = now;
-    Map<LifetimeCommand.Free, Move> unfreed = new LinkedHashMap<>();
-    now.forEach(
+    seen = state.catalog().objects().lifetimes();
+    seenArchives = state.extents().archives();
+    nextSince = Long.MAX_VALUE;
+    long now = host.nowMillis();
+    Map<Command, Move> unfreed = new LinkedHashMap<>();
+    seen.forEach(
         (table, lifetime) -> {
           for (RowFloor.Step step : lifetime.floor().steps()) {
             if (step.seq() > lifetime.floor().freed()) {
-              var free = new LifetimeCommand.Free(table, step.seq());
-              Move known = moves.get(free);
               unfreed.put(
-                  free,
-                  new Move(known == null ? host.nowMillis() : known.seenMillis, step.since()));
+                  new LifetimeCommand.Free(table, step.seq()), new Move(table, now, step.since()));
+            }
+          }
+          for (ForgottenStubs stubs : state.extents().archiveOf(table).forgotten()) {
+            long since = stubs.since();
+            if (since > state.watermark()) {
+              nextSince = Math.min(nextSince, since);
+            } else {
+              unfreed.put(new ArchiveCommand.FreeStubs(table, since), new Move(table, now, since));
             }
           }
         });
+    unfreed.replaceAll(moves::getOrDefault);
     moves = unfreed;
   }
 }

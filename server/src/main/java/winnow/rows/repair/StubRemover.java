@@ -20,6 +20,8 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.ArchiveCommand;
+import winnow.cluster.ledger.Extents;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -32,7 +34,7 @@ import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.TableLifetime;
 
 /**
- * Has the leader remove the stubs whose keys are all {@link TableLifetime#spent}. Archived ones go
+ * Has the leader forget the stubs whose keys are all {@link TableLifetime#spent}. Archived ones go
  * a volume at a time. It lives on the repair loop.
  */
 final class StubRemover {
@@ -96,10 +98,11 @@ final class StubRemover {
     long freed = lifetime.floor().freed();
     // A restore brings freed rows that have yet to be frozen.
     failed |= !new LifetimeCommand.Free(table, freed).awaited(state).isEmpty();
-    Archive archive = state.extents().archiveOf(table);
+    Extents kept = ForgottenStubs.allFreed(state, table);
+    Archive archive = kept.archiveOf(table);
     List<Volume> archived =
         archive.volumes().stream().filter(one -> one.bounds().endSeq() <= freed).toList();
-    List<Frozen> newer = state.extents().frozenOf(table).overlapping(0, freed);
+    List<Frozen> newer = kept.frozenOf(table).overlapping(0, freed);
     newer.removeIf(one -> one.endSeq() > freed);
     return Steps.each(
             loop,

@@ -19,7 +19,7 @@ class RestartedReadTest {
   void aTableThatIsReplacedWhileAReadStartsIsReadAnew() {
     Batches none = () -> null;
 
-    assertThat(new RestartedRead(() -> ++starts < 3 ? dropped() : none, () -> true, true).next())
+    assertThat(new RestartedRead(() -> ++starts < 3 ? dropped() : none, () -> true).next())
         .isNull();
     assertThat(starts).isEqualTo(3);
   }
@@ -28,11 +28,10 @@ class RestartedReadTest {
   void aTableThatIsReplacedEveryTimeIsAConflictAndOneThatIsGoneIsMissing() {
     Batches lost = () -> dropped().next();
 
-    assertThatThrownBy(() -> new RestartedRead(() -> lost, () -> true, true).next())
+    assertThatThrownBy(() -> new RestartedRead(() -> lost, () -> true).next())
         .matches(failure -> WinnowException.of(failure).state().code().equals("40001"));
     assertThatThrownBy(
-            () ->
-                new RestartedRead(() -> ++starts == 1 ? lost : dropped(), () -> true, true).next())
+            () -> new RestartedRead(() -> ++starts == 1 ? lost : dropped(), () -> true).next())
         .matches(failure -> WinnowException.of(failure).state().equals(SqlState.UNDEFINED_TABLE));
   }
 }

@@ -20,6 +20,7 @@ import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.LockCommand;
@@ -61,7 +62,11 @@ final class BackupReads {
     LedgerState state = new CutPoint(node.ledger()).betweenTransactionsOf(wholeTables);
     long numbered = state.order().numbered();
     boolean admin = session.may(Right.ADMIN);
-    Catalog catalog = OldCatalog.converted(state.catalog());
+    LedgerState saved = state;
+    for (long table : state.extents().archives().keySet()) {
+      saved = ForgottenStubs.freedAt(saved, table, numbered);
+    }
+    Catalog catalog = OldCatalog.converted(saved.catalog());
     Catalog allowed = admin ? catalog : withoutPasswords(ChangeLog.without(catalog));
     Map<String, String> properties = new TreeMap<>(allowed.properties());
     properties.keySet().removeIf(name -> name.startsWith("kafka") || LockCommand.owns(name));
@@ -177,7 +182,8 @@ final class BackupReads {
 
   /**
    * One state gives the table's name, the plan and the rows. It reads at the range's end, where no
-   * floor holds that has risen since the cut.
+   * floor holds that has risen since the cut. Forgotten keys are left out even so, or counts and
+   * parts would differ.
    */
   private Batches read(
       LedgerState state,
@@ -202,7 +208,7 @@ final class BackupReads {
             node.engine().prepare(state.catalog(), sql, List.of()),
             new Batch(1, List.of()),
             new QueryEngine.Context(
-                state,
+                ForgottenStubs.freedAt(state, table.id(), state.watermark()),
                 to,
                 ZoneOffset.UTC,
                 session.transaction().nowMicros(),

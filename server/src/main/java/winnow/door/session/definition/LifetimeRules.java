@@ -19,7 +19,9 @@ import winnow.cluster.ledger.Backlog;
 import winnow.cluster.ledger.BacklogWait;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.LoadPause;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.catalog.TableLifetime;
@@ -114,6 +116,9 @@ public final class LifetimeRules {
         node.timeCounter().advance(ruled.isEmpty() ? UNSAVED_WITHOUT_RULES_MILLIS : UNSAVED_MILLIS);
     closeAll(now.trustedMillis());
     ruled.forEach(table -> attempt("Expiring table " + table.name(), () -> expire(table, now)));
+    if (ForgottenStubs.awaitNumber(node.ledger().state())) {
+      attempt("Forgetting keys", () -> commit(edit -> edit.add(new LifetimeCommand.TakeNumber())));
+    }
   }
 
   private static void attempt(String what, Runnable change) {

@@ -47,7 +47,6 @@ public final class Transaction {
 
   private Session.Status status = Session.Status.IDLE;
   private long watermark = UNPINNED;
-  private long pinnedIndex;
   private long startMicros = UNPINNED;
   private long statementMicros = UNPINNED;
   private long acknowledged;
@@ -174,17 +173,11 @@ public final class Transaction {
   }
 
   /** The watermark to read at: after BEGIN, the first that was offered. */
-  public long pin(long current, long index) {
+  public long pin(long current) {
     if (!isPinned()) {
       watermark = current;
-      pinnedIndex = index;
     }
     return watermark;
-  }
-
-  /** Of the state that gave it its watermark. */
-  public long pinnedIndex() {
-    return pinnedIndex;
   }
 
   /** The value of {@code now()}, which stays as it is until the transaction ends. */
