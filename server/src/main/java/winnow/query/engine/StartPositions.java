@@ -42,9 +42,7 @@ record StartPositions(Query query, boolean takesTimes) {
   /** The least start above 0 that a bound's positions give. */
   long firstSeq(Bound bound, VoidPositions voided) {
     Plan source = bound.source();
-    boolean mayHaveExpired =
-        source != null
-            && Plans.scans(source).anyMatch(scan -> VoidPositions.floor(query, scan) > 0);
+    boolean mayHaveExpired = source != null && Plans.scans(source).anyMatch(this::mayLackRows);
     if (!voided.mayExist() && !(voided.ofTable() && mayHaveExpired)) {
       return 0;
     }
@@ -167,10 +165,16 @@ record StartPositions(Query query, boolean takesTimes) {
         && holdWholeKey(side, join.keys().stream().map(own).toList());
   }
 
+  private boolean mayLackRows(Plan.Scan scan) {
+    return scan.mode() == Plan.Mode.KEYS
+        ? SpentPositions.of(query, scan).mayPassFilter()
+        : VoidPositions.floor(query, scan) > 0;
+  }
+
   /** A position that is an expired row's number would be NULL, and no row would pass it. */
   private void requirePositionKept(Plan position, Plan.Scan scan) {
     long floor = VoidPositions.floor(query, scan);
-    if (floor == 0) {
+    if (!mayLackRows(scan)) {
       return;
     } else if (!mayRead(position) && probed().byColumn().contains(scan.table().id())) {
       throw ExpiredRows.positionIsHidden();
@@ -179,7 +183,9 @@ record StartPositions(Query query, boolean takesTimes) {
     long seq = KeyLookup.ABSENT;
     if (key != null) {
       seq = query.winnersEver(scan, key).seqs()[0];
-    } else if (readsOnlyKeyAndNumber(scan)) {
+    } else if (!readsOnlyKeyAndNumber(scan)) {
+      return;
+    } else if (floor > 0) {
       long start = firstNumber(withExpiredWinners(position, scan));
       seq = start > 0 ? Math.min(start, floor - 1) : seq;
     }
@@ -188,10 +194,20 @@ record StartPositions(Query query, boolean takesTimes) {
           ? ExpiredRows.missedByFollower(scan.table(), seq, floor)
           : ExpiredRows.positionIsHidden();
     }
+    SpentPositions spent = SpentPositions.of(query, scan);
+    if (spent.mayPassFilter() && spent.mayPassJoins(position, this::hasRow)) {
+      throw mayRead(position)
+          ? ExpiredRows.positionIsSpent(scan.table())
+          : ExpiredRows.positionIsHidden();
+    }
+  }
+
+  private boolean hasRow(Plan plan) {
+    return run(new Plan.Limit(plan, number(1), null)) != null;
   }
 
   private static boolean readsOnlyKeyAndNumber(Plan.Scan scan) {
-    return scan.mode() == Plan.Mode.WINNERS
+    return (scan.mode() == Plan.Mode.WINNERS || scan.mode() == Plan.Mode.KEYS)
         && scan.columns().containsAll(scan.key())
         && scan.columns().size() == scan.key().size() + 1;
   }

@@ -5,6 +5,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.TimeSpan;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.query.plan.Plan;
@@ -45,20 +46,33 @@ public final class ExpiredRows {
     TableLifetime lifetime = state.catalog().objects().lifetimeOf(scan.table().id());
     long bound = lifetime.spent().bound();
     Pushdown pushdown = Pushdown.of(scan);
-    boolean skipsSpent =
-        pushdown.conditions().stream()
-            .anyMatch(
-                one ->
-                    one.column() == lifetime.closed().column()
-                        && one instanceof Condition.OnLongs values
-                        && !values.passesAny(Long.MIN_VALUE, bound - 1));
-    if (!skipsSpent && pushdown.firstSeq() < lifetime.floor().freed()) {
+    if (mayPassSpentKeys(pushdown, lifetime) && pushdown.firstSeq() < lifetime.floor().freed()) {
       throw new WinnowException(
           RowFloor.EXPIRED,
           "keys that this read needs at watermark " + watermark + " have been forgotten since",
           "Read at a later watermark, or only the keys from %s on."
               .formatted(lifetime.closed().text(scan.table(), bound)));
     }
+  }
+
+  public static boolean mayPassSpentKeys(Pushdown pushdown, TableLifetime lifetime) {
+    long bound = lifetime.spent().bound();
+    return bound != ClosedPeriod.NO_BOUND
+        && lifetime.floor().freed() > 0
+        && pushdown.conditions().stream()
+            .noneMatch(
+                one ->
+                    one.column() == lifetime.closed().column()
+                        && one instanceof Condition.OnLongs values
+                        && !values.passesAny(Long.MIN_VALUE, bound - 1));
+  }
+
+  public static WinnowException positionIsSpent(Table table) {
+    return new WinnowException(
+        RowFloor.EXPIRED,
+        "this read may start at a row of \"%s\" whose period is closed and has expired"
+            .formatted(table.name()),
+        "A job that follows the table may have missed rows. Give the position as a number.");
   }
 
   /** For a read that starts between 0 and the floor. */

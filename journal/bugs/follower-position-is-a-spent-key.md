@@ -1,0 +1,13 @@
+# A follower whose position was a spent key's row got no rows and no error
+
+**Found by** the tester who checked a record of clients' requests (a model).
+
+**How it showed.** `WHERE _seq > (SELECT _seq FROM t WHERE d = 1 AND k = 50)` got `72000` just after day 1 had been closed and had expired. Half a minute later it gave no rows, although there were new ones.
+
+**Cause.** The check looked for the row among the expired keys. A spent key has left them, and looked like one that never came. A position from `keys.*` was not checked.
+
+**Fix.** A position that is sought by key and finds no row is refused if the key can lie below the spent bound. `SpentPositions` tells that from the scan's filter, and from the values that a join matches with the closed column.
+
+**Cost.** A key of a spent period that never came is refused too, since nothing is left to tell the two apart. So is a missing position that leaves the closed column free.
+
+**Test.** `SpentPositionsTest`.

@@ -1,0 +1,106 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.lab.cluster.Pause;
+import winnow.node.EmbeddedNode;
+
+/** A job's position is the number of a row. The keys of day 1 are spent, and day 2 is open. */
+@Timeout(120)
+class SpentPositionsTest {
+  private static final String JOB = "SELECT count(*) FROM t WHERE _seq > ";
+  private static final String KEYS_ARE_GONE =
+      """
+      SELECT sum(value) < 100 AND NOT EXISTS (TABLE keys.t)
+      FROM sys.meters WHERE name = 'winnow.judge.keys'""";
+
+  private static EmbeddedNode node;
+  private static Connection db;
+
+  @BeforeAll
+  @Timeout(120)
+  static void spend(@TempDir Path folder) throws IOException, SQLException {
+    node = EmbeddedNode.start(folder, "extent.rows=100", "expiry.graceMillis=0");
+    db = node.connect(0);
+    execute(db, "CREATE TABLE t (d int, k int, amount int, PRIMARY KEY (d, k))");
+    execute(db, "INSERT INTO t SELECT 1, g, 1 FROM generate_series(1, 100) g");
+    execute(db, "ALTER TABLE t CLOSE d BEFORE 2");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    while (!rows(db, KEYS_ARE_GONE).contains("t")) {
+      Pause.millis(20);
+    }
+    execute(db, "INSERT INTO t SELECT 2, g, 1 FROM generate_series(1, 10) g");
+    execute(db, "CREATE TABLE jobs (name text PRIMARY KEY, d bigint, k int)");
+    execute(db, "INSERT INTO jobs VALUES ('1 50', 1, 50), ('2 50', 2, 50), ('2 4', 2, 4)");
+  }
+
+  @AfterAll
+  static void stop() throws SQLException {
+    db.close();
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT _seq FROM t WHERE d = %d AND k = %d)",
+        "(SELECT _seq FROM raw.t WHERE d = %d AND k = %d)",
+        "(SELECT _seq FROM keys.t WHERE d = %d AND k = %d)",
+        "(SELECT max(_seq) FROM t WHERE d = %d AND k IN (%d, 0))",
+        "(SELECT p._seq FROM t p JOIN jobs USING (d, k) WHERE name = '%d %d')",
+        "(SELECT p._seq FROM jobs LEFT JOIN keys.t p USING (d, k) WHERE name = '%d %d')",
+        "(SELECT _seq FROM t WHERE (d, k) IN (SELECT d, k FROM jobs WHERE name = '%d %d'))",
+        """
+        (SELECT _seq FROM t WHERE d = (SELECT d FROM jobs WHERE name = '%1$d %2$d')
+          AND k = (SELECT k FROM jobs WHERE name = '%1$d %2$d'))"""
+      })
+  void onlyASpentKeyIsRefused(String position) throws SQLException {
+    refused("72000", db, JOB + position.formatted(1, 50));
+
+    assertThat(number(db, JOB + position.formatted(2, 50))).isZero();
+    assertThat(number(db, JOB + position.formatted(2, 4))).isEqualTo(6);
+  }
+
+  @Test
+  void theArrivalTimeOfASpentKeyIsRefused() throws SQLException {
+    String job =
+        """
+        SELECT count(*) FROM t
+        WHERE arrival_time(_seq) > (SELECT arrival_time(_seq) FROM t WHERE d = %d AND k = 50)""";
+
+    refused("72000", db, job.formatted(1));
+    assertThat(number(db, job.formatted(2))).isZero();
+  }
+
+  @Test
+  void aViewsReaderCannotTellWhetherASpentKeyCame() throws SQLException {
+    String view = "CREATE VIEW %s AS " + JOB + "(SELECT _seq FROM t WHERE d = %d AND k = %d)";
+    execute(db, view.formatted("came", 1, 50));
+    execute(db, view.formatted("never_came", 1, 500));
+    execute(db, view.formatted("may_come", 2, 50));
+    execute(db, "CREATE ROLE member; GRANT SELECT ON came, never_came, may_come TO member");
+    try (Connection member = DriverManager.getConnection(db.getMetaData().getURL(), "member", "")) {
+      assertThatThrownBy(() -> rows(member, "TABLE came")).hasMessageContaining("a view hides");
+      assertThatThrownBy(() -> rows(member, "TABLE never_came"))
+          .hasMessageContaining("a view hides");
+      assertThat(number(member, "TABLE may_come")).isZero();
+    }
+  }
+}
