@@ -380,6 +380,52 @@ class FollowingJobsTest {
   }
 
   @Test
+  void norOneThatJoinsItsPosition() throws SQLException {
+    swapAfterKeepingTheLastArrival();
+    execute(admin, "INSERT INTO seen VALUES (2, NULL), (3, '2200-01-01')");
+
+    refused("22023", job, "SELECT id FROM t, seen WHERE arrival_time(t._seq) > at");
+    execute(admin, "CREATE TABLE days (PRIMARY KEY (day)) AS SELECT date '2020-01-01' AS day");
+    assertThat(rows(job, "SELECT id FROM t, days WHERE arrival_time(t._seq) > day")).hasSize(2);
+  }
+
+  @Test
+  void norOneThatReadsItsPositionThroughAView() throws SQLException {
+    swapAfterKeepingTheLastArrival();
+    execute(admin, "CREATE VIEW mine AS TABLE seen");
+    String follow = "SELECT id FROM t, mine WHERE arrival_time(t._seq) > at";
+
+    try (Connection member = memberWhoReads("t, mine")) {
+      for (String pick : List.of(" AND job = 1", " AND job = 2", "")) {
+        refused("22023", member, follow + pick);
+      }
+      String lastDay = "now() - job * interval '1 day' AND job = 1";
+      assertThat(rows(member, follow.replace("> at", "> " + lastDay))).hasSize(2);
+    }
+  }
+
+  @Test
+  void aRolesReportMayJoinItsStartFromAView() throws SQLException {
+    execute(admin, COPY + SWAP);
+    execute(admin, "CREATE TABLE days (PRIMARY KEY (day)) AS SELECT date '2020-01-01' AS day");
+    execute(admin, "CREATE VIEW calendar AS TABLE days");
+    String report = "SELECT id FROM t, calendar WHERE arrival_time(t._seq) > day";
+
+    try (Connection member = memberWhoReads("t, calendar")) {
+      KnownBug.shows("rows that a view hides", () -> assertThat(rows(member, report)).hasSize(2));
+    }
+  }
+
+  @Test
+  void aStaleTimeBesideAnEarlierDefaultIsRefused() throws SQLException {
+    swapAfterKeepingTheLastArrival();
+    execute(admin, "INSERT INTO seen VALUES (2, '2020-01-01')");
+    String follow = "SELECT job, id FROM t, seen WHERE arrival_time(t._seq) > at";
+
+    KnownBug.shows("an error 22023", () -> refused("22023", job, follow));
+  }
+
+  @Test
   void aPositionThatIsComputedFromThePresentTableIsNotStale() throws SQLException {
     swapAfterKeepingTheLastArrival();
     String where = "SELECT id FROM t WHERE ";

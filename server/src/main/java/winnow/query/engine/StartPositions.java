@@ -72,8 +72,7 @@ record StartPositions(Query query, boolean takesTimes) {
     Expr seq = new Expr.Ref(0, Type.INT8);
     Plan starts =
         new Plan.Filter(new Plan.Project(source, List.of(first)), call(">", seq, number(0)));
-    Plan least =
-        new Plan.Limit(new Plan.Sort(starts, List.of(SortKey.ascending(seq))), number(1), null);
+    Plan least = least(starts);
     if (!mayRun(source)) {
       throw voided.refusalOfHidden();
     }
@@ -89,10 +88,13 @@ record StartPositions(Query query, boolean takesTimes) {
     Plan source = bound.source();
     Expr time = bound.position();
     if (source != null) {
-      if (!(isOneTotal(source) || namesOneRow(source)) || !mayRun(source)) {
+      if (!mayRun(source)) {
+        if (voided.mayExist()) {
+          throw voided.refusalOfHidden();
+        }
         return 0;
       }
-      Batch row = run(new Plan.Project(source, List.of(time)));
+      Batch row = run(least(new Plan.Project(source, List.of(time))));
       if (row == null || row.column(0).isNull(0)) {
         Plans.scans(source)
             .filter(scan -> onlyKey(scan) != null)
@@ -106,6 +108,12 @@ record StartPositions(Query query, boolean takesTimes) {
       return 0;
     }
     return source == null ? seq : unlessHidden(seq, source, voided);
+  }
+
+  /** Of a plan with one column. NULL comes last. */
+  private static Plan least(Plan values) {
+    SortKey order = SortKey.ascending(Expr.refs(values.types()).getFirst());
+    return new Plan.Limit(new Plan.Sort(values, List.of(order)), number(1), null);
   }
 
   /** A hidden position is judged alone, since a reader's own bound beside it could measure it. */
