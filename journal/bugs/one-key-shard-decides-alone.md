@@ -21,7 +21,11 @@ The wait at first had no end, which [stopped healthy clusters](second-copy-holds
 **A lone copy.** While only one copy answered, its verdict was at first committed unchecked, so the times that excuse its siblings decided safety.
 Now it counts only after a [recheck](../../docs/judging.md#when-one-copy-is-left). That had been dismissed, since two passes use the same memory and a duplicate that is called new names no row to compare.
 But the second pass can read the keys anew, do without the filter and the maxima, and take each key's earliest record, which finds such a duplicate.
-`WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` and `LoneCopyTest` show it. While a range has one copy, its keys are read and sought twice, and each loser costs a read of a raw row. That was not timed.
+`WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` and `LoneCopyTest` show it. While a range has one copy, its keys are read and sought twice.
+
+**A part that was undone.** The recheck also compared each loser's key with its winner's raw row, so that no unique row could be excluded. The tester of the judging fixes (a model) killed two nodes of five, and resent a million keys scattered over 40 million rows.
+The watermark of all tables stood for 37 s in place of 1.3, and writes failed, since each slice cost about a scan of the table's keys. One unreadable winner stood it for 28 s. Scattered rows touch every page, so reading only those would not bound it.
+`LoneCopyTest.aUniqueRowDoesNotLose…` is therefore a known bug.
 
 **Still open.** If a key was spoiled in an earlier round before its checksum was taken, the index lacks it, and both passes call its duplicate new. `LoneCopyTest.aDuplicateIsExcludedThough…` shows it.
 Take one history in which row 1 had key A and was indexed as B, and another in which it had key B. The index and the ledger are the same in both, and a row with key A must lose only in the first.
