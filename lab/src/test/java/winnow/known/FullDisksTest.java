@@ -3,9 +3,14 @@ package winnow.known;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +21,8 @@ import winnow.node.EmbeddedNode;
 /** A cluster whose only disk has less than its reserve left. */
 @Timeout(60)
 class FullDisksTest {
+  private static final int NOISE_BYTES = 256 << 10;
+
   @TempDir Path dir;
   private volatile long freeBytes = 1L << 40;
 
@@ -45,6 +52,29 @@ class FullDisksTest {
 
       String frozen = "SELECT count(*) FROM sys.extents WHERE state = 'frozen'";
       await(db, frozen, 1);
+    }
+  }
+
+  @Test
+  void aSmallDiskThatOneFeedFilledTakesRowsAgainAfterAnExpiry() throws Exception {
+    Map<String, String> settings =
+        Map.of("expiry.graceMillis", "100", "ingest.timeoutMillis", "2000");
+    String writable = "SELECT count(*) FROM sys.nodes WHERE writable";
+    try (EmbeddedNode node =
+            EmbeddedNode.startWithFreeBytes(
+                dir, () -> (80 << 20) - bytesIn(dir.toFile()), settings);
+        Connection db = node.connect(0)) {
+      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY, body bytea)");
+      int stored = 0;
+      for (int id = 0; Sql.number(db, writable) == 1; id++) {
+        stored += offerNoise(db, id) ? 1 : 0;
+      }
+      assertThat(stored * NOISE_BYTES).as("more than the reserve").isGreaterThan(16 << 20);
+
+      Sql.execute(db, "ALTER TABLE t EXPIRE BEFORE " + Sql.number(db, "SELECT watermark()"));
+
+      await(db, writable, 1);
+      assertThat(offerNoise(db, -1)).isTrue();
     }
   }
 
@@ -82,6 +112,27 @@ class FullDisksTest {
 
       assertThat(copyOut(db, call)).isEqualTo(withRoom);
     }
+  }
+
+  /** Whether a row that cannot be packed was acknowledged. */
+  private static boolean offerNoise(Connection db, int id) {
+    byte[] noise = new byte[NOISE_BYTES];
+    new SplittableRandom(id).nextBytes(noise);
+    try (PreparedStatement insert = db.prepareStatement("INSERT INTO t VALUES (?, ?)")) {
+      insert.setInt(1, id);
+      insert.setBytes(2, noise);
+      insert.execute();
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  private static long bytesIn(File file) {
+    File[] inside = file.listFiles();
+    return inside == null
+        ? file.length()
+        : Arrays.stream(inside).mapToLong(FullDisksTest::bytesIn).sum();
   }
 
   private static byte[] copyOut(Connection db, String call) throws Exception {

@@ -83,6 +83,14 @@ public final class DiskRoom {
         of(disk, settings).keptBytes(Use.COPY));
   }
 
+  /**
+   * How large a log may grow. Its expired rows go only after its segment has been made beside it,
+   * which on a full disk is in the reserve.
+   */
+  public long mostLogBytes() {
+    return Math.clamp(reserveBytes, LEAST_RESERVE_BYTES, MOST_RESERVE_BYTES) / 4;
+  }
+
   /** What this use must leave free. */
   public long keptBytes(Use use) {
     return switch (use) {

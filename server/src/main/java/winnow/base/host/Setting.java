@@ -22,7 +22,7 @@ public enum Setting {
   EXPIRY_GRACE_MILLIS("expiry.graceMillis", 20_000),
   EXPIRY_HOLD_MILLIS("expiry.holdMillis", 86_400_000),
   EXTENT_AGE_MILLIS("extent.ageMillis", 3_600_000),
-  EXTENT_BYTES("extent.bytes", 256 << 20),
+  EXTENT_BYTES("extent.bytes"),
   EXTENT_IDLE_MILLIS("extent.idleMillis", 2000),
   EXTENT_ROUNDS("extent.rounds", 32_768),
   EXTENT_ROWS("extent.rows", 1 << 20),

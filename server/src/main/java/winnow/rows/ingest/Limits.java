@@ -1,5 +1,6 @@
 package winnow.rows.ingest;
 
+import winnow.base.host.DiskRoom;
 import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 
@@ -42,10 +43,10 @@ record Limits(
         rounds, Math.max(LEAST_SHARE_ROUNDS, MAX_ROUNDS_IN_ALL / Math.max(1, unfrozenExtents)));
   }
 
-  static Limits of(Settings settings) {
+  static Limits of(Settings settings, DiskRoom room) {
     return new Limits(
         Math.clamp(settings.getLong(Setting.EXTENT_ROWS), 1, MAX_ROWS),
-        settings.getLong(Setting.EXTENT_BYTES),
+        settings.getLong(Setting.EXTENT_BYTES, room.mostLogBytes()),
         settings.getInt(Setting.EXTENT_ROUNDS),
         settings.getLong(Setting.EXTENT_AGE_MILLIS),
         settings.getLong(Setting.EXTENT_AGE_MILLIS, 7 * 24 * 3_600_000),

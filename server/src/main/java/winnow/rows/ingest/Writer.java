@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -70,7 +71,7 @@ public final class Writer implements Ingest {
     Loop loop = host.loop("ingest");
     Admission admission = new Admission(HeapShare.WRITES.of(host));
     AdmittedWrites admitted = new AdmittedWrites(admission, ledger.state());
-    Limits limits = Limits.of(host.settings());
+    Limits limits = Limits.of(host.settings(), DiskRoom.of(host.disk(), host.settings()));
     Writer writer =
         new Writer(
             new WriterContext(
