@@ -8,9 +8,18 @@
 
 **Fix.** Each write of a segment asks for room, so the last 16 MB or so stay free. The disk is measured more often as it fills. Spares are deleted below 1.5 reserves.
 
-**Still open.** A log whose segment is larger than the free space is never frozen, so its rows are not freed. The usual reserve of 1 GB holds any segment.
-No fix was tried: it takes a stub that is made straight from a log, but a stub is named by its whole segment's checksum.
+A log now closes at a quarter of its writer's reserve, which is the former 256 MB at the usual reserve of 1 GB. Before, one feed filled three disks of 200 MB with a single log, and `retention` never freed them.
 
-**Tests.** `SparesTest.noneWaits…`, and `DiskReserveTest.aLogThatIsLarger…`, whose last check is the known bug.
+**Still open.** A log whose segment is larger than the free space is still never frozen. The limit does not prevent one in these cases:
 
-**Cost.** Below 1.5 reserves, new logs grow new files, which is slower.
+- One statement is larger than the reserve. Logs end only between statements.
+- A holder's reserve is far below its writer's, or `extent.bytes` is set higher.
+- An earlier release wrote the log.
+- Other files have taken the reserve. By reading, these could be the segments of many logs that are frozen at once, since none claims its room beforehand.
+
+A fix is left, and was not tried: a stub that is made straight from a log. A stub is named by its whole segment's checksum, so the segment would be encoded and only the stub's stretches kept.
+The ledger would have to freeze and free the extent in one entry, since today it frees only what is frozen. That would not help a log with some rows that have not expired.
+
+**Tests.** `SparesTest.noneWaits…`, `FullDisksTest.aSmallDiskThatOneFeedFilled…`, and `DiskReserveTest.aLogThatIsLarger…`, whose last check is the known bug, with one statement of three reserves.
+
+**Cost.** Below 1.5 reserves, new logs grow new files, which is slower. Disks of under 8 GB get more and smaller segments, down to 4 MB of rows each.
