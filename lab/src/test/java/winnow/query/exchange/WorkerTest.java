@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.KnownBug;
@@ -21,11 +23,15 @@ import winnow.sim.World;
 class WorkerTest {
   private static final long JOB = 7;
 
+  /** Shares stay queued, since no other thread may touch the simulated world. */
+  private final ExecutorService noThreads = Executors.newSingleThreadExecutor(_ -> null);
+
   private final World world =
       new World(
           1,
           Settings.DEFAULTS,
-          (host, ledger) -> new Worker(host, ledger, null, new Workspace(host), () -> 1).serve());
+          (host, ledger) ->
+              new Worker(host, ledger, null, new Workspace(host), () -> 1, noThreads).serve());
   private final List<SimNode> nodes = world.addNodes(2);
   private final Network coordinator = nodes.getFirst().host().network();
   private final int worker = nodes.getLast().id();

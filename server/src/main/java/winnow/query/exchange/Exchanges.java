@@ -1,6 +1,7 @@
 package winnow.query.exchange;
 
 import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.Executors;
 import java.util.function.IntSupplier;
 import winnow.base.host.Host;
 import winnow.base.host.Setting;
@@ -106,7 +107,15 @@ public final class Exchanges {
     int fixed = host.settings().getInt(Setting.EXCHANGE_THREADS, 0);
     IntSupplier threads = () -> fixed > 0 ? fixed : Math.min(MAX_DEFAULT_THREADS, cores.threads());
     int usual = Math.clamp(host.cores() / 2, Math.min(2, host.cores()), MAX_DEFAULT_THREADS);
-    Worker worker = new Worker(host, ledger, reads, workspace, threads);
+    Worker worker =
+        new Worker(
+            host,
+            ledger,
+            reads,
+            workspace,
+            threads,
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("exchange-", 0).factory()));
     worker.serve();
     return new Exchanges(
         worker,

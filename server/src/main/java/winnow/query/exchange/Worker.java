@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.DiskCalls;
@@ -55,8 +54,7 @@ final class Worker {
   private final Loop fetches;
 
   /** Shares block on the network, so they cannot run on loops. */
-  private final ExecutorService pool =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("exchange-", 0).factory());
+  private final ExecutorService pool;
 
   private final Map<Long, Lease> jobs = new ConcurrentHashMap<>();
 
@@ -79,7 +77,14 @@ final class Worker {
     }
   }
 
-  Worker(Host host, Ledger ledger, Reads reads, Workspace workspace, IntSupplier threads) {
+  Worker(
+      Host host,
+      Ledger ledger,
+      Reads reads,
+      Workspace workspace,
+      IntSupplier threads,
+      ExecutorService pool) {
+    this.pool = pool;
     this.host = host;
     this.ledger = ledger;
     this.reads = reads;
