@@ -9,3 +9,5 @@
 **An attempt that was undone.** Folding every such cast to that time made two different far dates equal.
 
 **Tests.** `FarDatesTest`, against PostgreSQL, and `SqlPromisesTest.aTimestampIsSought…`. The first fix had missed the elements of `= ANY`.
+
+**Open.** The tester of the operator's fixes (a model) showed that a computed array is still cast. No fix was tried. `SqlPromisesTest.aTimestampIsSoughtInAComputedArray…` is expected to fail.

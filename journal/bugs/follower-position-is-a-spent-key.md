@@ -11,3 +11,5 @@
 **Cost.** A key of a spent period that never came is refused too, since nothing is left to tell the two apart. So is a missing position that leaves the closed column free.
 
 **Test.** `SpentPositionsTest`.
+
+**A gap in the fix.** The tester of the operator's fixes (a model) showed that a position from `keys.t` by a part of the key still gave no rows. `SpentPositionsTest.aPartOfTheKey…` failed before that was refused too.

@@ -12,3 +12,5 @@
 Unlike a load, they do not look at skipped fields or left-out rows.
 
 **Tests.** `HttpTest.refusesAPointBetweenSemicolons…` and `SemicolonMessagesTest`.
+
+**A gap in the fix.** The tester of the operator's fixes (a model) showed that a rejected message, `total;31.12`, settled the mark for later ones. Now only input that was read to its end does. `SemicolonMessagesTest` failed before.

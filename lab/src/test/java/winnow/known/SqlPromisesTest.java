@@ -2,6 +2,7 @@ package winnow.known;
 
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -54,6 +56,24 @@ class SqlPromisesTest {
         "SELECT t = ANY ('{2026-01-01,5000000-01-01}'::date[]) FROM (VALUES (timestamp '2026-01-01')) z (t)";
 
     assertThat(rows(db, query)).containsExactly("t");
+  }
+
+  @Test
+  void aTimestampIsSoughtInAComputedArrayWithAFarDate() {
+    String query =
+        "SELECT timestamp '2026-01-01' = ANY (array_agg(d)) FROM (VALUES (date '5000000-01-01'), ('2026-01-01')) z (d)";
+
+    KnownBug.shows("out of range", () -> assertThat(rows(db, query)).containsExactly("t"));
+  }
+
+  @Test
+  void rowsWithEqualArraysAreNotCountedApart() {
+    assertThatThrownBy(
+            () ->
+                rows(
+                    db,
+                    "SELECT count(DISTINCT (1, ARRAY[n::numeric])) FROM (VALUES ('1.0'), ('1.00')) z (n)"))
+        .hasMessageContaining("such an array in a row");
   }
 
   @Test

@@ -79,6 +79,12 @@ class SpentPositionsTest {
   }
 
   @Test
+  void aPartOfTheKeyCanSeekASpentOneToo() {
+    refused("72000", db, JOB + "(SELECT _seq FROM keys.t WHERE k = 50)");
+    refused("72000", db, JOB + "(SELECT max(_seq) FROM keys.t WHERE d = 1)");
+  }
+
+  @Test
   void theArrivalTimeOfASpentKeyIsRefused() throws SQLException {
     String job =
         """

@@ -13,11 +13,16 @@ import winnow.base.value.Bytes;
  */
 public final class PointCheck {
   private boolean known;
+
+  /** Whether that was stated, or shown by input that was read to its end. */
+  private boolean settled;
+
   private @Nullable String doubted;
   private long doubtedLine;
 
   public PointCheck(boolean commaLikely) {
     known = !commaLikely;
+    settled = known;
   }
 
   /** Once it is, no number needs weighing. */
@@ -39,11 +44,13 @@ public final class PointCheck {
 
   /** For the same sender's next input, of which only the mark is known. */
   public void forgetDoubt() {
+    known = settled;
     doubted = null;
   }
 
   /** For the end of the input. */
   public void requireKnown(Target target) {
+    settled = known;
     if (!known && doubted != null) {
       throw target.locate(
           new WinnowException(

@@ -191,7 +191,7 @@ record StartPositions(Query query, boolean takesTimes) {
     long seq = KeyLookup.ABSENT;
     if (key != null) {
       seq = query.winnersEver(scan, key).seqs()[0];
-    } else if (!readsOnlyKeyAndNumber(scan)) {
+    } else if (scan.mode() != Plan.Mode.KEYS && !readsOnlyKeyAndNumber(scan)) {
       return;
     } else if (floor > 0) {
       long start = firstNumber(withExpiredWinners(position, scan));
@@ -215,7 +215,7 @@ record StartPositions(Query query, boolean takesTimes) {
   }
 
   private static boolean readsOnlyKeyAndNumber(Plan.Scan scan) {
-    return (scan.mode() == Plan.Mode.WINNERS || scan.mode() == Plan.Mode.KEYS)
+    return scan.mode() == Plan.Mode.WINNERS
         && scan.columns().containsAll(scan.key())
         && scan.columns().size() == scan.key().size() + 1;
   }

@@ -4,7 +4,9 @@ import static winnow.query.sql.rel.Exprs.call;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;
@@ -21,6 +23,9 @@ record CountedRows(TermBinder terms) {
    * statement can spell it.
    */
   static final String PRESENT = "\0present";
+
+  private static final Set<Kind> SPELLED_SEVERAL_WAYS =
+      Set.of(Kind.NUMERIC, Kind.FLOAT4, Kind.FLOAT8, Kind.INTERVAL);
 
   Expr bind(Term argument) {
     return switch (argument) {
@@ -69,6 +74,10 @@ record CountedRows(TermBinder terms) {
 
   /** Equal values must have one spelling: 1.0 and 1.00, 0 and -0. */
   private static Expr canonical(Expr value) {
+    Type element = value.type().element();
+    if (element != null && SPELLED_SEVERAL_WAYS.contains(element.kind())) {
+      throw Tokens.unsupported("such an array in a row");
+    }
     return switch (value.type().kind()) {
       case NUMERIC -> call("trim_scale", value);
       case FLOAT4, FLOAT8 -> call("+", value, Expr.Literal.of(0, Type.INT4));

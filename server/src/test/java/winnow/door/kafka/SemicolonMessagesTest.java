@@ -31,6 +31,7 @@ class SemicolonMessagesTest {
   @ValueSource(strings = {"", "n = n"})
   void aPointThatCouldSeparateThousandsIsRefusedUntilTheMarkIsKnown(String map) {
     MessageRows rows = subscribed(Map.of("map", map));
+    assertThatThrownBy(() -> count(rows, "total;31.12")).hasMessageContaining("total");
     assertThatThrownBy(() -> count(rows, "1;250.000")).hasMessageContaining("thousands separator");
     for (String message : List.of("2;7", "3;1.5", "1;250.000")) {
       assertThat(count(rows, message)).isOne();
