@@ -13,3 +13,12 @@
 **Test.** `SpentPositionsTest`.
 
 **A gap in the fix.** The tester of the operator's fixes (a model) showed that a position from `keys.t` by a part of the key still gave no rows. `SpentPositionsTest.aPartOfTheKey…` failed before that was refused too.
+
+**Open.** The tester of the last fixes (a model) found these. The causes were only read, and no fix was tried. `SpentPositionsTest` has the first three as known bugs, and `FollowingJobsTest.aRolesReportMayJoin…` the last.
+
+| Query | Outcome | Cause |
+|---|---|---|
+| A position from `keys.c`, for a table without a floor | No rows and no error | `Followers.checkAllBut` skips the check. |
+| A position by `arrival_time`, from a spent key at `current_date - 40` | The same | The `OR` of `ClockBounds` hides the key's condition. |
+| A missing key of an open day, sought by the clock or through a role's view | A new, needless `72000` | The same, for the clock. |
+| A role's join with an upper bound on `arrival_time` from a view | A needless refusal | `mayRun` refuses before the bound's direction is known. |

@@ -413,6 +413,8 @@ class FollowingJobsTest {
 
     try (Connection member = memberWhoReads("t, calendar")) {
       KnownBug.shows("rows that a view hides", () -> assertThat(rows(member, report)).hasSize(2));
+      String until = report.replace('>', '<');
+      KnownBug.shows("rows that a view hides", () -> assertThat(rows(member, until)).isEmpty());
     }
   }
 

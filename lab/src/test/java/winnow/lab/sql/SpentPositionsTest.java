@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -26,6 +27,7 @@ import winnow.node.EmbeddedNode;
 @Timeout(120)
 class SpentPositionsTest {
   private static final String JOB = "SELECT count(*) FROM t WHERE _seq > ";
+  private static final String DAY_ZERO = "(current_date - current_date)";
   private static final String KEYS_ARE_GONE =
       """
       SELECT sum(value) < 100 AND NOT EXISTS (TABLE keys.t)
@@ -82,6 +84,35 @@ class SpentPositionsTest {
   void aPartOfTheKeyCanSeekASpentOneToo() {
     refused("72000", db, JOB + "(SELECT _seq FROM keys.t WHERE k = 50)");
     refused("72000", db, JOB + "(SELECT max(_seq) FROM keys.t WHERE d = 1)");
+  }
+
+  @Test
+  void aSpentKeyIsNoPositionForAnotherTable() throws SQLException {
+    String job =
+        "SELECT count(*) FROM jobs WHERE _seq > (SELECT _seq FROM keys.t WHERE k = 4 AND d = ";
+    assertThat(number(db, job + "2)")).isEqualTo(3);
+
+    KnownBug.shows("an error 72000", () -> refused("72000", db, job + "1)"));
+  }
+
+  @Test
+  void aSpentKeyThatIsSoughtByTheClockIsRefused() {
+    String job =
+        "SELECT count(*) FROM jobs WHERE arrival_time(_seq) > (SELECT arrival_time(_seq) FROM t WHERE amount = 1 AND k = 50 AND d = ";
+    refused("72000", db, job + "1)");
+
+    KnownBug.shows("an error 72000", () -> refused("72000", db, job + DAY_ZERO + " + 1)"));
+  }
+
+  @Test
+  void anOpenKeyThatIsSoughtByTheClockMayBeMissing() throws SQLException {
+    String job =
+        " FROM t WHERE _seq > (SELECT _seq FROM t WHERE k = 50 AND d = " + DAY_ZERO + " + 2)";
+    assertThat(rows(db, "SELECT k" + job)).isEmpty();
+
+    KnownBug.shows(
+        "closed and has expired",
+        () -> assertThat(rows(db, "SELECT arrival_time(_seq)" + job)).isEmpty());
   }
 
   @Test
