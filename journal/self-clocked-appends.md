@@ -2,7 +2,7 @@
 
 ## The problem
 
-With `ReportPacer` gone ([the scheduler](scheduler.md)), `LargeClusterTest.nodesThatAreShortOfProcessorTime…` failed: the watermark stood
+With `ReportPacer` gone ([the scheduler](scheduler.md)), `SlowCoresTest.nodesThatAreShortOfProcessorTime…` failed: the watermark stood
 for 3.2 s, against a limit of 3. It simulates 120 nodes whose cores are 12 to 36 times too slow.
 
 The first guess was that reports now crowded out judging. Counting the busiest nodes' time by kind of message showed otherwise. Appends

@@ -15,7 +15,7 @@ In a flood, each writer also sent all that its window allowed, and a round's mes
 - The wait ends after 10 s only if a node is down or there is no leader. Otherwise it lasts a minute or more. It always ends in an acknowledgement, since the rows are stored.
 - Above 16 nodes, a writer's window starts at 512 KiB, and widens as rows are numbered in time.
 
-**Tests.** `LargeClusterTest.aFloodOfLargeStatements…` and `aLeaderOnAStillSlowerCore…`, and `BacklogTest`. The first two now run all eight seeds, where they stopped at the first failure.
+**Tests.** `StatementFloodTest.aFloodOfLargeStatements…` and `SlowLeaderTest.aLeaderOnAStillSlowerCore…`, and `BacklogTest`. The first two now run all eight seeds, where they stopped at the first failure.
 
 **Attempts.** With the first three parts alone, the flood still stopped the watermark for 5.3 s with two seeds of eight, and for 5.4 s with a first window of 1 MiB. Now it is 3.9 s at worst, over 16 seeds.
 A twentieth of the keys took 106 entries a second for 100,000 rows a second on five nodes, where `SmallStatementsTest` allows under 100.

@@ -6,7 +6,7 @@
 
 **Cause.** Not traced. For 4.7 s the leader proposes no round. Earlier standstills of that seed came from its queue of reports.
 
-**Test.** `LargeClusterTest.aLeaderOnAStillSlowerCoreLeavesRowsReadableInTime`. One seed changes with every message that is added, so the test gives the leader a slowness of 150. Seeds 1 to 3 then wait
+**Test.** `SlowLeaderTest.aLeaderOnAStillSlowerCoreLeavesRowsReadableInTime`. One seed changes with every message that is added, so the test gives the leader a slowness of 150. Seeds 1 to 3 then wait
 7.7 to 13 s. At 75, the most that the other test draws, none of seeds 1 to 8 shows it.
 
 **Fix.** Large clusters now [acknowledge rows once they are readable](overload-delays-readable-rows.md). The watermark still stands as long under such a leader, and acknowledgements wait for it.

@@ -26,7 +26,7 @@ The wait still climbs, since the nodes' turns drift apart: one whose turn comes 
 Next to try: a real link knows when it has
 broken, so its node could send again at once, and learn nothing from that round.
 
-**Test.** `LargeClusterTest.oneLossAfterAnother…`.
+**Test.** `LostMessagesTest.oneLossAfterAnother…`.
 
 ## Several silent nodes of a large cluster hold rows back until they are marked down
 
@@ -59,13 +59,13 @@ On 50 simulated nodes, a reader counted the new rows every 0.4 s, and never gave
 It passes 5 s at the same slowness as the watermark does, so the likely cause is the same lack of processor time. The simulator has no ranks, so it cannot show whether real nodes
 could do better. Nor did it show the 29 s of 150 real nodes whose watermark kept moving, most of which is probably the benchmark's giving up (below). No further fix was tried.
 
-**Test.** `LargeClusterTest.aReaderOfTheNewestRows…`.
+**Test.** `SlowCoresTest.aReaderOfTheNewestRows…`.
 
 ## The others
 
 | Lead | What was run | Result |
 |---|---|---|
-| Slow simulated cores | 120 nodes of slowness 25, seed 5 | 13.6 s. The leader's core and those of a third of the nodes were never idle, and timers were 2 s late. The simulator has no ranks. `LargeClusterTest.nodesThatAreFarShort…` showed it. So did 7 nodes, in 3 s, but only with one seed of the three that ran. |
+| Slow simulated cores | 120 nodes of slowness 25, seed 5 | 13.6 s. The leader's core and those of a third of the nodes were never idle, and timers were 2 s late. The simulator has no ranks. `SlowCoresTest.nodesThatAreFarShort…` showed it. So did 7 nodes, in 3 s, but only with one seed of the three that ran. |
 | 17 s after links are reset | `promises --nodes 34 --memory 256m --rate 3000 --seed 2601`, `reset` six times | Not reproduced: 3.4 to 10.0 s while the resets went on, which took 9 to 23 s, and at most 3.4 s after. 17 s would fit three losses, as above. |
 | Silent nodes of a large cluster | The same with `--seed 3101 --faults pause,pause,mute,kill --victims minority --aim follower --hold 15` | 2.7, 5.7, 2.5 and 1.5 s. Four silent nodes were marked down after 7 to 8 s, and killed ones after 1 to 2 s. See above. |
 | Slow recoveries | `promises --nodes 7 --rate 20000 --seed 3401 --faults pause,mute,power_loss_all,flip_bits,pause,mute --victims minority --aim repair,leader,follower` | Found [a new bug](emptied-voter-stalls-majority.md). After the power loss the watermark stood for 17 s, of which the nodes took 15 to start. Flipped bits cost 0.8 s, pauses 1.1 s and a muted leader 2.5 s. |

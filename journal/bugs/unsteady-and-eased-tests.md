@@ -22,5 +22,5 @@ Edits after a failure, checked by a model that had not made them:
 | The simulator's `Consensus` | True to life: of three real nodes, one that ran 10 ms in each 200 for 20 s was never marked down. | None |
 | `LeadershipTest` | It followed a deliberate change, but left past lateness untested. | It tests both. |
 
-Tests of known bugs now rule other causes out. `UnreachableRowsTest`, `LongRegexTest` and `AllAmendedTest` first pass like work without the trigger. The flood in `LargeClusterTest` must refuse nothing, and its standstill must end.
+Tests of known bugs now rule other causes out. `UnreachableRowsTest`, `LongRegexTest` and `AllAmendedTest` first pass like work without the trigger. The flood in `StatementFloodTest` must refuse nothing, and its standstill must end.
 `DiskReserveTest` needs more new keys than the disk had room for. The view is still held back by a row and not by a flood, and the simulator still overstates its flood.

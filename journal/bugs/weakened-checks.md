@@ -27,7 +27,7 @@ Each test failed with its fix taken out.
 |---|---|
 | The bound on a relay's page | `RelayTest.aRelaysPageOfGroups…`: 1.36 MB without it, over all the memory for pages |
 | The rehearsal's end | `RehearsalTest.aTaskThatRunsWhenTheRehearsalEnds…` |
-| Sending keys again when a zone is marked down | `LargeClusterTest.keysThatWereLostWithAZone…`: 3.8 s without it. That one slow round does not lengthen the wait has no test. |
+| Sending keys again when a zone is marked down | `LostMessagesTest.keysThatWereLostWithAZone…`: 3.8 s without it. That one slow round does not lengthen the wait has no test. |
 | A cancel that overtakes its stage | `WorkerTest` |
 
 ## A test that passed by its seed

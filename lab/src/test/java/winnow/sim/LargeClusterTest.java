@@ -2,17 +2,12 @@ package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
-import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Seats;
 import winnow.cluster.overlay.Seating;
 
@@ -77,84 +72,6 @@ class LargeClusterTest {
     }
   }
 
-  @Test
-  void nodesThatAreShortOfProcessorTimeDelayWritesAndMakeNoMoreWork() {
-    ScaleRun run = new ScaleRun(5, 120, Map.of());
-    int dialed = run.dials().size();
-    run.limitCores(12);
-    run.warmUp();
-    run.world.runFor(10_000);
-    assertThat(run.standstillMillis).isLessThan(3_000);
-    assertThat(run.toReadable.getMaxValue()).isLessThan(5_000);
-    assertThat(run.failedWrites + run.failedReads).isZero();
-    assertThat(run.holderSets()).isLessThanOrEqualTo(120 / 5);
-    assertThat(run.dials().size() - dialed).isLessThan(3 * 120);
-  }
-
-  @Test
-  void nodesThatAreFarShortOfProcessorTimeKeepTheWatermarkMoving() {
-    noSeedStandsStill("the standstill on slow cores", LargeClusterTest::standstillOnSlowCores);
-  }
-
-  @Test
-  void aLeaderOnAStillSlowerCoreLeavesRowsReadableInTime() {
-    noSeedStandsStill("the wait under a slow leader", LargeClusterTest::waitUnderASlowLeader);
-  }
-
-  private static long waitUnderASlowLeader(long seed) {
-    ScaleRun run = new ScaleRun(seed, 120, Map.of());
-    run.limitCores(25);
-    run.warmUp();
-    run.world.consensus().leader().setSlowness(150);
-    run.world.runFor(12_000);
-    awaitNumberedRows(run);
-    return run.toReadable.getMaxValue();
-  }
-
-  /** A wait that does not end would be another bug than a long one. */
-  private static void awaitNumberedRows(ScaleRun run) {
-    long numbered = run.state().order().numbered();
-    run.world.runUntil(() -> run.state().watermark() >= numbered, 60_000);
-  }
-
-  /** Such faults show with only some seeds, so one that passes proves nothing. */
-  private static void noSeedStandsStill(String what, LongUnaryOperator standstillMillis) {
-    LongStream.rangeClosed(1, 8)
-        .map(standstillMillis)
-        .forEach(millis -> assertThat(millis).as(what).isLessThan(5_000));
-  }
-
-  private static long standstillOnSlowCores(long seed) {
-    ScaleRun run = new ScaleRun(seed, 120, Map.of());
-    run.limitCores(25);
-    run.warmUp();
-    for (int second = 0; second < 30 && run.standstillMillis < 5_000; second++) {
-      run.world.runFor(1_000);
-    }
-    return run.standstillMillis;
-  }
-
-  @Test
-  void aReaderOfTheNewestRowsKeepsUpOnNodesThatAreFarShortOfProcessorTime() {
-    ScaleRun run = new ScaleRun(5, 40, Map.of());
-    run.limitCores(14);
-    run.warmUp();
-    Services reader = run.servicesOf(run.world.nodes().get(20));
-    long longestMillis = 0;
-    long seen = run.state().watermark();
-    for (long end = run.world.nowMillis() + 20_000;
-        run.world.nowMillis() < end && longestMillis < 5_000; ) {
-      run.world.runFor(400);
-      LedgerState state = run.state();
-      long askedMillis = run.world.nowMillis();
-      assertThat(run.world.await(new ScaleReaders(run.table()).count(reader, state, seen)))
-          .isEqualTo(state.watermark() - seen);
-      seen = state.watermark();
-      longestMillis = Math.max(longestMillis, run.world.nowMillis() - askedMillis);
-    }
-    assertThat(longestMillis).as("the longest read of new rows").isLessThan(5_000);
-  }
-
   /** A large cluster's leader takes up to 8 s to mark a silent node down. */
   @Test
   void fourPausedNodesLeaveAcknowledgedRowsReadableInTime() {
@@ -183,67 +100,6 @@ class LargeClusterTest {
     run.world.runFor(6_000);
     assertThat(run.standstillMillis).isLessThan(2_000);
     assertThat(run.toReadable.getMaxValue()).isLessThan(2_500);
-  }
-
-  @Test
-  void oneLossAfterAnotherDoesNotLengthenTheWaitForTheNext() {
-    ScaleRun run = afterLosses(6);
-    assertThat(run.standstillMillis).isLessThan(12_000);
-    noSeedStandsStill("the standstill after lost keys", seed -> afterLosses(seed).standstillMillis);
-    run.world.wires().setMischief(0);
-    run.world.runFor(10_000);
-    run.standstillMillis = 0;
-    run.world.runFor(2_000);
-    assertThat(run.standstillMillis).isLessThan(1_000);
-  }
-
-  @Test
-  void aFloodOfLargeStatementsLeavesRowsReadableInTime() {
-    noSeedStandsStill("the wait in a flood", LargeClusterTest::longestWaitInAFlood);
-  }
-
-  /** For the watermark to move, or for an acknowledged row to be readable. */
-  private static long longestWaitInAFlood(long seed) {
-    ScaleRun run = new ScaleRun(seed, 45, Map.of("sim.memoryBytes", String.valueOf(80 << 20)));
-    run.limitCores(15);
-    run.warmUp();
-    assertThat(run.state().watermark()).as("the watermark before the flood").isPositive();
-    List<CompletableFuture<Long>> flood = new ArrayList<>();
-    for (int feed = 0; feed < 200; feed++) {
-      long[] keys = new SplittableRandom(1_000 + feed).longs(16_000).toArray();
-      Services writer = run.servicesOf(run.world.nodes().get(feed % 45));
-      flood.add(writer.ingest().write(1_000 + feed, run.table(), Batch.of(LongColumn.of(keys))));
-    }
-    for (int second = 0; second < 20 && run.standstillMillis < 5_000; second++) {
-      run.world.runFor(1_000);
-    }
-    awaitNumberedRows(run);
-    assertThat(flood).as("refusals").noneMatch(CompletableFuture::isCompletedExceptionally);
-    return Math.max(run.standstillMillis, run.toReadable.getMaxValue());
-  }
-
-  private static ScaleRun afterLosses(long seed) {
-    ScaleRun run = new ScaleRun(seed, NODES, Map.of());
-    run.warmUp();
-    run.world.wires().setMischief(0.02);
-    run.world.runFor(30_000);
-    return run;
-  }
-
-  /**
-   * At this wait, which slow rounds bring about, keys are sent again long after the zone is down.
-   */
-  @Test
-  void keysThatWereLostWithAZoneAreSentAgainOnceItIsMarkedDown() {
-    ScaleRun run = new ScaleRun(8, NODES, Map.of("judge.overdueMillis", "900"));
-    run.warmUp();
-    SimNode leader = run.world.consensus().leader();
-    String zone = run.state().cluster().member(leader.id()).place().zone();
-    run.world.nodes().stream()
-        .filter(node -> run.state().cluster().member(node.id()).place().zone().equals(zone))
-        .forEach(run.world.wires()::isolate);
-    run.world.runFor(8_000);
-    assertThat(run.standstillMillis).isLessThan(3_000);
   }
 
   @Test
