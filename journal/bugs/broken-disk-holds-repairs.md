@@ -1,4 +1,6 @@
-# Open: a node with a dead or read-only disk keeps its copies, and holds up other nodes' drains
+# A node with a dead or read-only disk kept its copies, and held up other nodes' drains
+
+**Mended** by [a later fix](dead-disk-keeps-its-copies.md). This is the attempt before it.
 
 **Found by** the tester of the core (a model).
 
@@ -13,4 +15,4 @@ With 200 tables and slow syncs, writes failed through every node, even after the
 
 **Not chosen.** Moving the rows of every node that is not writable: full disks would fill the others. Draining the node unasked: that cannot be undone.
 
-**Test.** `BrokenDiskTest`, as a known bug. It shows the copies that stay, and not the drain.
+**Test.** `BrokenDiskTest`. It shows the copies that stay, and not the drain.

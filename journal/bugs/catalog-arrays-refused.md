@@ -14,10 +14,10 @@ as did two set-returning calls in one select list, if one unnests a real array.
 **Still open.**
 
 - `unnest` of a real array is refused before another set-returning call, or after one over another array. The first call sets the number of rows, so sharing them would cut a longer array.
-- The stand-ins do share them, and are cut, as a developer (a model) found here: `SELECT unnest(confkey), unnest(conkey)` gives no rows for a primary key.
+- The stand-ins shared them, and were cut. That was [mended later](first-catalog-array-cuts-the-others.md).
 - `array_remove` of a real array is refused. The stand-ins' version replaces text, which is not right for every array.
 
 **Tests.** In `ArrayRowsTest`: `theCatalogsArraysAreJoinedByElement`, `anArrayOfIntegersIsNarrowedIfItsElementsFit` and `elementsFollowTheSubscriptsOfTheirOwnArray`.
-`someUsesOfArraysBesideTheCatalogAreRefused` and `theFirstOfTheCatalogsArraysInASelectListCutsTheOthers` are expected to fail.
+`someUsesOfArraysBesideTheCatalogAreRefused` is expected to fail.
 
 **Cost.** None for queries that were answered.

@@ -1,6 +1,6 @@
 # The promise check left a disk slow after `failed_sync`
 
-**Found by** the fixer of the zone rule (a model), in a run of `failed_sync` followed by `slow_node`.
+**Found by** the developer of the zone rule (a model), in a run of `failed_sync` followed by `slow_node`.
 
 **How it showed.** `THE_CLUSTER_RECOVERS` broke, since a node stayed marked as lagging for two minutes. Its log gave delays of 62 ms, against 2 ms for its peers.
 

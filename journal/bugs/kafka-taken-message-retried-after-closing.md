@@ -1,6 +1,6 @@
 # A message that a retry had taken was retried again
 
-**Found by** a model whose part is not recorded. It was listed without a test.
+**Found by** the tester of the Kafka fixes (a model).
 
 **How it showed.** `NAME_rejected` was closed, and the topic was read again. The message was rejected once more, and the next retry stored its rows a second time, as duplicates.
 

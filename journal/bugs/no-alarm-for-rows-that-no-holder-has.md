@@ -13,5 +13,4 @@ and the alarm names them. It ends when the rows are fetched or the table is drop
 
 **Limits.** A holder that is down may have the rows, so there is no alarm until it is back or retired. `winnow_alarms` counts this alarm only on the holders.
 
-**Still open**, found by the tester of this fix (a model). There is no alarm if a volume is gone on every holder. Reads are refused. `Volumes` reports that failure as it does a timeout,
-so `Losses` cannot count it. No fix was tried. `RetirementTest.rowsCountAsLostIfNoHolderHasTheirVolume` shows it.
+A volume that is gone on every holder was [mended later](lost-volume-raises-no-alarm.md).

@@ -14,6 +14,6 @@ a 32nd of the queries' share, batches stay whole and each worker is counted for 
 
 **Wrong guess.** The test first expected `count(DISTINCT note)` to keep text in its state. Such calls are rewritten as groupings by the value.
 
-**Open.** A query that returns the long column, groups by it or takes its `max` still scans a few rows at a time, even if only one value is long. On the same tables
+**Left at first,** and mended by 1cdd5440 for rows that do not meet the long text. A query that returns the long column, groups by it or takes its `max` still scans a few rows at a time, even if only one value is long. On the same tables
 four such queries took from 4 s to over 8 s, where 0.4.0 takes 1 to 3 s. `LongTextJoinTest` shows it. A page can end only between scanned batches, so whole batches would bring back
 the refusals. It needs pages that can end inside a batch, which was not tried.

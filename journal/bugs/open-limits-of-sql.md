@@ -1,6 +1,6 @@
-# Open: smaller bugs in transactions, the past and SQL
+# Smaller bugs in transactions, the past and SQL
 
-Each has a test that is expected to fail. The testers of the SQL fixes (models) found them.
+The testers of the SQL fixes (models) found them.
 
 They have entries of their own: [large transactions](large-transaction-leaves-a-part.md), [query strings that read their rows](read-commits-its-query-string.md),
 [guards in subqueries](case-and-derived-tables.md) and [regular expressions](regex-groups.md).

@@ -1,6 +1,6 @@
 # Overload kept acknowledged rows unreadable for over 5 s
 
-**Found by** the reviewer and the fixer of stalls (models), in the simulator and in the record of the run on 495 machines.
+**Found by** the reviewer and a developer (models), in the simulator and in the record of the run on 495 machines.
 
 **How it showed.** No node was faulty. Small statements were readable 6.5 s after their acknowledgement when a flood of large ones began on 45 slow nodes, and after 10.6 s under
 [a slow leader](slow-leader-delays-readable-rows.md). On a node that judged 2,000 keys a second, 30,000 keys were acknowledged at once and readable after 15 s.

@@ -18,8 +18,8 @@ Three calls of `has_table_privilege` were still refused so, where 0.4.0 took thr
 of its guarded subqueries. Rows that could differ between two readings are kept whole, earlier calls included, so each call was six times the size of the last.
 
 **Fix.** The function now has one subquery, tied by an equality, over a view in which nothing can fail. It needs no guard and no copy. The test makes four calls with each
-kind of argument. Five calls with a `regclass` are still too complex, as in 0.4.0.
-So are three of `pg_get_viewdef`, which 0.4.0 answered. `SqlPromisesTest.severalCatalogFunctions…` is expected to fail.
+kind of argument. Five calls with a `regclass` were still too complex, as in 0.4.0.
+So were three of `pg_get_viewdef`, which 0.4.0 answered. Both have been mended since, as `SqlPromisesTest.severalCatalogFunctions…` shows.
 
 **Attempts that failed.** One flat subquery over `pg_class` took five calls by oid, but only one with a `regclass`, since that view's casts asked for guards. Leaving more joins
 out of each copy changed nothing, since kept rows cannot be pruned.

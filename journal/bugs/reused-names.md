@@ -13,6 +13,7 @@ rows showed as empty once it was renamed.
 **Format.** An old entry must replay as it first did, or a node that reads it from the log would differ from one that has it in a snapshot. So names
 that were given again before 0.5.0 have no mark.
 `UpgradedRowsTest.aNameThat040GaveAgain…` is expected to fail.
+It also shows that a column which was added before 0.6.0 [counts as having always been there](../catalog-past.md). No fix was tried for either.
 
 **Test.** `PastNamesTest`.
 

@@ -11,3 +11,5 @@
 **Fix.** The test takes the mean of those 40 seeds. Its limit of 11.1 ms is 5% above 0.6.0's figure, as the old one was. The limits on rounds and on answers a second now hold for every seed.
 
 **Cost.** The test takes about 20 s longer.
+
+The test is now `aTrickleFromManyFeedsSharesRounds`, with [the limits that waiting for verdicts allows](overload-delays-readable-rows.md).
