@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, and why one won. An entry tells how things
 stood when it was written; [the manual](../README.md#pages) tells how they stand now.
 
-[bugs/](bugs) has one file for each bug, named for its symptom, with its cause and what was done about it. [Caveats](caveats.md) says which of the manual's warnings were bugs.
+[bugs/](bugs) has one file for each bug, named for its symptom, with its cause and what was done about it. [Its index](bugs/README.md) gives the state of each bug since 0.6.0. [Caveats](caveats.md) says which of the manual's warnings were bugs.
 
 ## The ledger
 

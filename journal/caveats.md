@@ -5,7 +5,7 @@ A developer (a model) who had not written this table checked it against the page
 
 | | Caveat | Outcome |
 |---|---|---|
-| 1 | One faulty key shard decides | Mended while two copies answer: [one key shard decides alone](bugs/one-key-shard-decides-alone.md) |
+| 1 | One faulty key shard decides | Mended while two copies answer, and the rest is listed: [one key shard decides alone](bugs/one-key-shard-decides-alone.md) |
 | 2 | Memory snapshots and clones | Clones are mended: [two clones both vote](bugs/two-clones-both-vote.md). A running node's snapshot is listed. |
 | 3 | Old images and folders | Mended in part, and listed: [old folder with the longer history](bugs/old-folder-with-the-longer-history.md) |
 | 4 | A clock or a slip deletes rows | Clocks are mended: [wrong clock expires a table](bugs/wrong-clock-expires-a-table.md). An admin's own bound is an order, as `DROP TABLE` is. |
@@ -21,7 +21,7 @@ A developer (a model) who had not written this table checked it against the page
 | 16 | The past of `keys.*` | Mended: [keys forget open losers](bugs/keys-forget-open-losers.md) |
 | 17 | A correction loses | No bug: the first row wins, and `excluded.*` shows the other. |
 | 18 | SQL rounds | No bug: PostgreSQL does the same. The pages now agree. |
-| 19 | A misnamed field | Mended: [renamed or late field vanishes](bugs/renamed-or-late-field-vanishes.md) |
+| 19 | A misnamed field | Mended but for older subscriptions, which are listed: [renamed or late field vanishes](bugs/renamed-or-late-field-vanishes.md) |
 | 20 | A report lacks the newest rows | No bug: it is whole up to its watermark, and `winnow.fresh` waits. |
 | 21 | Decay | Mended: [retire trusts the page cache](bugs/retire-trusts-the-page-cache.md), [dead disk keeps its copies](bugs/dead-disk-keeps-its-copies.md), [lost volume raises no alarm](bugs/lost-volume-raises-no-alarm.md). Damage in every copy is beyond F, and is refused. |
 | 22 | A backup ends the way back | Mended: [backup ends the way back](bugs/backup-ends-the-way-back.md). A file that 0.4.0 wrote without some rows is whole, so only its cluster can tell. The next backup asks it. |

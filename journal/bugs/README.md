@@ -1,0 +1,166 @@
+# Bugs since 0.6.0
+
+Each file here is one bug. The table has those that were known in 0.6.0, by number, and those that were found since. The other files are of bugs that earlier releases mended.
+
+The letters stand for lost rows (A), wrong answers (B), outages (C), misread input (D), rights, refusals and tools (E), and tests (F). A number whose parts ended differently has several rows.
+New bugs include faults of tests, and bugs that a fix caused and no release had. *Not reached* means that no fix was tried.
+[Known issues](../../docs/known-issues.md) has the conditions and tests of what is open, and [the changelog](../../CHANGELOG.md) says which fixes need a finalized upgrade.
+
+| | Bug | State | What is left |
+|---|---|---|---|
+| A1 | [Rows were acknowledged with all their copies in one site](rows-acknowledged-in-one-site.md) | Mended | |
+| A2 | [Ten seconds of a wrong clock expired a table, and closed the next nine months](wrong-clock-expires-a-table.md) | Mended | |
+| A3 | [Rows expired that the archive lacked, despite `expire_after_backup`](rows-expire-for-another-folder.md)<br>[`restore --table` dropped `expire_after_backup`](table-restore-drops-backup-guard.md)<br>[A backup lacked rows and keys that were there when it began](rows-freed-under-a-backup.md)<br>[After `restore --table`, `latest` showed a version that had been amended](restored-latest-shows-amended-version.md) | Mended | |
+| A4 | [A backup, an export or a floor kept a part of one transaction](backup-or-floor-splits-a-load.md) | Mended in part | A floor can split a load from before the upgrade was finalized. Not tried. |
+| A5 | [A copy that a later transaction swapped in hid acknowledged rows](later-swap-hides-rows.md) | Mended | |
+| A6 | [A resumed `restore --table` lost keys, stored rows twice and reported success](resumed-table-restore-loses-keys.md) | Mended | |
+| A7 | [RETIRE gave up the last sound copy of a segment](retire-trusts-the-page-cache.md) | Mended | |
+| A8 | [Two clones of a stopped voter both voted](two-clones-both-vote.md) | Mended in part | A running node's saved memory. No fix without the hypervisor's help. |
+| A9 | [A copy of a paused sole voter served beside it](copy-of-a-sole-voter.md)<br>[Restored machines serve an old history](restored-machines-serve-old-history.md) | Mended in part | An old folder on another machine, and old images. No fix while nodes start unattended and ask nothing outside. |
+| B0 | [After a join, a uuid was NULL in every row](uuid-null-after-join.md) | Mended | |
+| B1 | [A cached sum of the latest rows missed a trade that was cancelled later](cached-latest-misses-cancelled-trade.md) | Mended | |
+| B2 | [A job that followed a table counted trades twice, or missed expired ones](follower-counts-twice-or-misses-rows.md)<br>[A job that goes by `arrival_time` counts rows twice after a swap](follower-by-arrival-counts-twice.md) | Mended in part | A job that goes by its own clock. No fix. A few reports are now refused. |
+| B3 | [`count(t.*)` was 0 in the past after `ADD COLUMN`](whole-rows-uncounted-after-new-column.md) | Mended | |
+| B4 | [A closed period's total still grew](closed-total-still-grows.md) | Mended | |
+| B5 | [A partly restored key folder let resent rows win again](key-files-of-two-lives.md)<br>[One faulty copy of a key shard decided a verdict](one-key-shard-decides-alone.md) | Mended in part | A spoiled key in a lone copy: tried and failed. Its supersessions: not tried. |
+| B6 | [`keys.*` forgot losers of an open period, and changed its past](keys-forget-open-losers.md) | Mended | |
+| B7 | [A failed pipeline kept its debit without the credit](pipeline-keeps-its-first-rows.md) | Mended | |
+| B8 | [After a rename, the listed query of a view of the latest rows gave other sums](listed-view-of-latest-stale.md) | Mended | |
+| B9 | [Repeated times that no leader saw](repeated-times-unseen.md) | Shown to have no fix | Clocks that go back while all voters are stopped |
+| B9 | [One watermark gave two answers after a name was given again](reused-names.md) | Not reached | Names and columns from before an upgrade |
+| B10 | [`expired_rows` and `forgotten_rows` left out spent keys after a restore](restored-counts-omit-spent-keys.md)<br>[The console's count of differing resends ignored expiry, and gave a false all-clear](console-ignores-expiry.md) | Mended | |
+| C1 | [With one dead or hung disk of three, a restarted leader never served](sick-voter-blocks-a-restart.md)<br>[A starting node deleted other nodes' restart notes](restart-notes-deleted.md)<br>[A restarted voter waits for a witness that died at the same moment](witness-dies-during-a-restart.md) | Mended in part | A first witness that dies at the same moment. No fix. |
+| C2 | [Repair filled the disks](repair-fills-the-disks.md)<br>[The rewrite after DROP TABLE filled the disks](drop-table-fills-the-disks.md)<br>[Full disks stopped the expiry that would have freed them](full-disks-stop-expiry.md)<br>[Full disks raised no alarm](full-disks-raise-no-alarm.md)<br>[Keys filled a node that took no more rows](keys-fill-a-full-node.md)<br>[Freezing for an expiry on full disks](freezing-fills-the-disks.md) | Mended in part | A log that is larger than the free space. Not tried. |
+| C3 | [A round with many bytes of keys ended nodes, again at each start](large-round-fills-heaps.md)<br>[A window's sum of numbers with very many digits ended the node](huge-window-sums-end-node.md) | Mended | |
+| C4 | [While one site was away, most votes gathered in another](votes-gather-in-one-site.md) | Mended | |
+| C5 | [Look-ups through a node hung as long as its disk did](look-ups-hang-with-own-disk.md)<br>[A query waited for its own node's hung disk, past its timeout](query-waits-for-its-own-disk.md) | Mended | |
+| C6 | [Overload kept acknowledged rows unreadable for over 5 s](overload-delays-readable-rows.md)<br>[A leader that was short of processor time delayed readable rows](slow-leader-delays-readable-rows.md) | Mended | |
+| C7 | [The watermark stood for minutes while a lost key index was rebuilt](lost-key-index-rebuilds-slowly.md)<br>[Nodes rehearsed while the key index was rebuilt](rehearsal-beside-a-rebuild.md)<br>[An emptied node took two minutes to join a cold cluster](emptied-node-joins-late.md) | Mended in part | The run on 40 nodes was not repeated, and `refound` is unchanged. |
+| C8 | [Two lost appends got a table's writes refused](lost-appends-refuse-writes.md)<br>[On slow disks, a lost leader stops writes for over 15 s](slow-disks-replace-a-leader-late.md) | Mended in part | 24 s with syncs of 1 s |
+| C9 | [Reports queue for minutes after a large cluster restarts](reports-queue-after-a-restart.md) | Tried and failed | The attempts are from before 0.6.0. |
+| D1 | [What a load left out changed how it read the rest](load-reads-only-what-it-keeps.md)<br>[`--skip-footer` with `--where` dropped real rows](footer-takes-real-rows.md) | Mended | |
+| D2 | [The manual's FIX and Debezium recipes lost trades](recipes-lose-trades.md) | Mended | |
+| D3 | [Different ids became one key](different-ids-become-one-key.md)<br>[Damage in a FIX log went unnoticed](fix-damage-goes-unnoticed.md) | Mended | |
+| D4 | [`where` on a list, a group or a renamed field chose the wrong rows](where-on-lists-groups-and-aliases.md) | Mended | |
+| D5 | [The values of a renamed or late field vanished](renamed-or-late-field-vanishes.md) | Mended in part | Subscriptions from before the upgrade. Tried and failed. |
+| D6 | [A decimal in Base64 was stored as its digits](base64-decimal-stored-as-digits.md)<br>[`adbc_ingest` stored 1.25 as 125](adbc-ingest-changes-decimals.md) | Mended in part | Digits mixed with Base64. No fix. |
+| D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended in part | Two subscriptions of one name that both retried under 0.6.0. Not tried. |
+| D8 | [A subscription started at an open transaction, before its start](kafka-start-at-open-transaction.md)<br>[`start_time` did not hold for a topic that was filled later](kafka-start-time-forgotten.md) | Mended | |
+| D9 | [Protobuf was read otherwise than its own tools read it](protobuf-read-otherwise-than-protoc.md)<br>[A cut Avro file loaded, and old dates moved](cut-avro-file-loads.md)<br>[A Parquet field with two uses got one spelling](parquet-field-with-two-uses.md) | Mended | |
+| D10 | [A closing balance was stored as a trade](balance-stored-as-a-trade.md) | Mended in part | A balance under a key like the rows'. No fix. |
+| D11 | [A closed period in `NAME_rejected` stopped its subscription](kafka-closed-rejected-table.md)<br>[An ordinary row without an amount was taken for a trailer](sparse-row-taken-for-a-trailer.md) | Mended in part | A closed period stops a subscription until the upgrade is finalized. Tried and failed. |
+| E1 | [A dropped role's connections went on, and without secrets gained every right](dropped-role-goes-on.md) | Mended | |
+| E2 | [A role without rights found other members' tables, columns and roles](listings-name-hidden-tables.md) | Mended | |
+| E3 | [After a closing, every look-up at an earlier watermark was refused](closing-refuses-past-look-ups.md)<br>[A materialized view made answerable reads of the past fail](view-refuses-answerable-past.md)<br>[A long export of a table with a retention was refused every time](long-export-under-retention.md) | Mended | |
+| E4 | [`restore --table` failed for hours on a period that was closed east of UTC](table-restore-refuses-closed-period.md)<br>[After a whole restore, the stubs of spent keys stayed on disk](restored-spent-keys-stay.md)<br>[After an upgrade, a view with `*` of a `sys` table failed with `XX000`](upgraded-view-of-sys-table-fails.md)<br>[The manual said that a routine backup ends the way back from an upgrade](backup-ends-the-way-back.md) | Mended | |
+| E5 | [`pg_dump` failed on a versioned table, and a table with options did not restore](dump-fails-on-table-options.md)<br>[An array parameter was described as text](array-parameter-described-as-text.md)<br>[A second join on a wide numeric with NULLs failed with XX000](second-join-fails-on-wide-numeric.md)<br>[One long value in a repeating column made a small join take 20 s](one-long-text-stalls-join.md)<br>[A large join on two equalities with OR compared all pairs](or-join-compares-all-pairs.md) | Mended | |
+| E6 | [A lone join waited 10 s, and then failed for lack of memory](shuffle-waits-for-own-small-sides.md)<br>[A running maximum of text was refused if one value was long](running-maximum-of-long-text-refused.md)<br>[A frame's offset from an outer query was called invalid](outer-frame-offset-called-invalid.md)<br>[The smallest floats had one digit more than in PostgreSQL](smallest-floats-have-extra-digit.md)<br>[Readers of unreachable keys were refused one after another](unreachable-keys-refused-in-turn.md)<br>[A large statement of narrow rows failed half way on an idle small node](narrow-rows-overrun-the-writer.md)<br>[A node with a dead disk kept its share of the copies](dead-disk-keeps-its-copies.md)<br>[No alarm said that a volume was gone on every holder](lost-volume-raises-no-alarm.md)<br>[`count(_seq > n)` was refused below the floor](counted-comparison-is-refused.md) | Mended | |
+| E6 | [A view of `latest` that is behind is slower than its query](view-far-behind.md) | Mended in part | A view that lacks under a 16th of its table |
+| E6 | [A restart waited for a node or an address that had left](restart-waits-for-the-departed.md) | Mended in part | A former `--join` address. Tried and failed. |
+| E6 | [A timestamp could not be compared with a date beyond all timestamps](far-date-refused.md) | Mended in part | A computed array. Not tried. |
+| E6 | [A healthy majority may not serve](majority-does-not-serve.md)<br>[The ledger keeps every dropped name for ever](freed-names-pile-up.md)<br>[Peers that stop reading use up a small node's direct memory](stalled-peers-fill-direct-memory.md) | Tried and failed | The attempts are from before 0.6.0. |
+| E6 | [A row that balances those above it is refused as a subtotal](balancing-row-taken-for-a-subtotal.md) | Shown to have no fix | |
+| E6 | [Rows of 8 MB filled the heap of a small node](huge-rows-fill-heap.md)<br>[CASE did not guard a derived table or a view inside a subquery](case-and-derived-tables.md)<br>[A lazy regular expression tried every end](lazy-regex-slow.md)<br>[A group that repeats thousands of times in one match is refused](regex-rounds-fill-the-stack.md)<br>[Catalog queries with arrays that 0.4.0 answered were refused](catalog-arrays-refused.md) | Not reached | The rests that 0.6.0 listed |
+| E7 | [What became of the manual's caveats](../caveats.md)<br>[Loads that overlapped kept a closing, rename or drop waiting for ever](overlapping-loads-starve-a-closing.md) | Mended | |
+| E7 | [Heavy queries are refused with `53000`, where they should wait](heavy-queries-refused.md)<br>[Old times, and spent keys beside a far date, stay on disk for ever](times-and-far-stubs-stay.md) | Not reached | The pages promised more than the code does. |
+| F1 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The races were found by reading. None is proved to be the one that struck. |
+| F2 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended | |
+| F3 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The lagging view is held back by a row, and not by a flood. |
+| F4 | [The promise check excused errors with no fault, and never struck a zone](promise-check-excuses-errors.md) | Mended | |
+| New | [A follower whose position was a spent key's row got no rows and no error](follower-position-is-a-spent-key.md) | Mended in part | Two forms miss rows, and two are refused needlessly. Not tried. |
+| New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | Only the least of several joined times is checked. Not tried. |
+| New | [A report on a table's last rows is refused after a swap or a restore](last-rows-report-is-refused.md) | Mended in part | A start that a filter picks. No fix. |
+| New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached. No fix. |
+| New | [A copy decided alone although its siblings were alive](live-copies-passed-over.md) | Mended in part | Time still excuses a minority of copies. No fix. |
+| New | [A topic that was made again is not read while any live broker is unreachable](kafka-remade-topic-waits-for-an-unrelated-broker.md) | Mended in part | No controller and no former leader answers. No fix. |
+| New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended in part | A lost `DROP TABLE`. Not tried. |
+| New | [After the clocks were ahead, times are unknown until they get there again](times-unknown-after-clocks-were-ahead.md) | Tried and failed | A fix is left to try. |
+| New | [A whole restore shows forgotten keys again](restore-revives-forgotten-keys.md) | Not reached | |
+| New | [Parquet's and Avro's times of day become different texts](parquet-time-of-day-spelling.md) | Not reached | One spelling for both would make resends count twice. |
+| New | [A standby whose view was replaced refuses a whole restore](standby-with-a-replaced-view.md) | Not reached | |
+| New | [A filter on arrival turned off the check of an expired position](arrival-filter-excuses-a-position.md) | Mended | |
+| New | [`verify` called a sound table wrong if it was renamed during the audit](audit-loses-a-renamed-table.md) | Mended | |
+| New | [Full disks stopped the backup that expiry waited for](backup-needs-room-to-spill.md) | Mended | |
+| New | [A backup during a table's restore saved expired keys as rows](backup-saves-keys-as-rows.md) | Mended | |
+| New | [Bad memory made a copy of a key shard forget keys](bad-memory-hides-a-key.md) | Mended | |
+| New | [A block listed a floor that it did not read by](block-lists-a-later-floor.md) | Mended | |
+| New | [A write that met its table's replacement was told not to send its rows again](changed-table-refuses-for-good.md) | Mended | |
+| New | [An unused default with a clock turns the check of a position off](clock-default-hides-a-position.md) | Mended | |
+| New | [A COMMIT waited for minutes after the majority was lost](commit-waits-without-a-majority.md) | Mended | |
+| New | [CONFIRM TIME did nothing after a change of leader during a restore](confirm-time-after-a-failover-in-a-restore.md) | Mended | |
+| New | [CONFIRM TIME expired fresh rows, if slow clocks were put right during a change of leader](confirm-time-expires-fresh-rows.md) | Mended | |
+| New | [A fault test failed while it copied a paused node's folder](copy-of-a-paused-node-fails.md) | Mended | |
+| New | [A voter that crashed soon after a join did not know the new member](crashed-voter-forgets-new-members.md) | Mended | |
+| New | [A sole voter's current folder is refused as out of date](current-folder-locked-out.md) | Mended | |
+| New | [A pipe that was cut inside its last number stored the shortened amount](cut-pipe-stores-a-short-amount.md) | Mended | |
+| New | [A `timestamp` that the clocks show twice went into a `timestamptz` key](doubled-local-time-merges-keys.md) | Mended | |
+| New | [An acknowledged row was lost with one restored and one lost voter of five](early-answer-proves-a-floor.md) | Mended | |
+| New | [A position that was an expired row of another table gave no rows](expired-marker-gives-no-rows.md) | Mended | |
+| New | [The promise check left a disk slow after `failed_sync`](failed-sync-leaves-a-slow-disk.md) | Mended | |
+| New | [A job counted rows twice if the copy was renamed only after the drop](follower-misses-a-later-rename.md) | Mended | |
+| New | [A read of forgotten keys said that nodes were down](forgotten-keys-look-like-missing-nodes.md) | Mended | |
+| New | [A leader vouched for a floor after its answer was forgotten](forgotten-leader-still-vouches.md) | Mended | |
+| New | [A member's view was refused for good after a restore](granted-view-refused-after-a-restore.md) | Mended | |
+| New | [A split of which only half fitted was copied again and again](half-a-split-is-copied-for-ever.md) | Mended | |
+| New | [A subscription stands still while its one consumer is half cut off](half-cut-consumer.md) | Mended | |
+| New | [Every read of a materialized view waited for a keeper that was half cut off](half-cut-keeper.md) | Mended | |
+| New | [A half-restored cluster called another backup restored](half-restore-taken-for-an-ancestors.md) | Mended | |
+| New | [Over HTTP, `header=true` put values into other columns than the header named](http-header-goes-by-position.md) | Mended | |
+| New | [HTTP stored a joined file's header if it was written otherwise](http-stores-a-header-written-otherwise.md) | Mended | |
+| New | [HTTP stored a joined file's header as a row, and its rows crosswise](http-stores-a-second-header.md) | Mended | |
+| New | [An idle leader with a dead disk kept a restarted follower from serving](idle-leader-with-a-dead-disk.md) | Mended | |
+| New | [`IN` matched zeros if no listed value fitted the column](in-list-matches-zero.md) | Mended | |
+| New | [A join on a text key and an OR lost nearly all its matches](join-on-text-and-or-loses-matches.md) | Mended | |
+| New | [After an upgrade from 0.3.0, messages that Kafka had deleted unread got no row](kafka-gap-had-no-row-after-upgrade-from-0.3.0.md) | Mended | |
+| New | [A bad message beside a million rows stopped a subscription](kafka-million-rows-block.md) | Mended | |
+| New | [0.6.0 retried a rejected message under a wrong time or offset](kafka-old-node-retries-moved-row.md) | Mended | |
+| New | [A rejected message loses its row when an earlier subscription's rows expire](kafka-rejected-row-expires-with-that-of-an-earlier-subscription.md) | Mended | |
+| New | [RETRY REJECTED passed over a subscription's own messages](kafka-retry-skips-own-message-after-rewind.md) | Mended | |
+| New | [One stale broker made a subscription read from before its start](kafka-stale-broker-rewinds.md) | Mended | |
+| New | [A subscription with `start_time` skipped messages after retention](kafka-start-time-skipped-messages-after-retention.md) | Mended | |
+| New | [A message that a retry had taken was retried again](kafka-taken-message-retried-after-closing.md) | Mended | |
+| New | [`KafkaTest` failed on a state that it had just seen](kafka-test-asks-twice.md) | Mended | |
+| New | [Key ranges moved back to a node that still lagged](key-ranges-return-to-lagging-node.md) | Mended | |
+| New | [`keys.*` had several answers at one watermark, and could not be exported there](keys-refused-on-an-idle-cluster.md) | Mended | |
+| New | [A range's last copy stayed paused, and the watermark stood](last-key-copy-stays-paused.md) | Mended | |
+| New | [An interrupted whole restore could not end after another backup](later-backup-strands-a-restore.md) | Mended | |
+| New | [A new node reset a test's first connection](later-build-resets-a-connection.md) | Mended | |
+| New | [A later restore numbered below an earlier one](later-restore-numbers-lower.md) | Mended | |
+| New | [`winnow load` read backslashes in the text of a `bytea` as escapes](load-unescapes-bytea-text.md) | Mended | |
+| New | [A local restart stopped a new zone's nodes unchecked](local-restart-skips-its-check.md) | Mended | |
+| New | [One nearly full node failed every backup](nearly-full-node-fails-backups.md) | Mended | |
+| New | [A sole voter's old folder served beside its copy, if it had run on after the copying](old-folder-with-the-longer-history.md) | Mended | |
+| New | [An empty node of 0.6.0 became a member of a finalized cluster](old-node-joins-after-finalizing.md) | Mended | |
+| New | [An old password still logged in through a cut-off node](old-password-through-a-cut-node.md) | Mended | |
+| New | [No alarm told of live rows of which only stubs were left](only-stubs-left-raise-no-alarm.md) | Mended | |
+| New | [A prepared INSERT kept the types of a replaced table, and merged two trades](parameters-typed-by-replaced-table.md) | Mended | |
+| New | [After a short pause, the former leader refused every read and write](paused-leader-never-serves-again.md) | Mended | |
+| New | [A short pause freed the rows that a running read kept](paused-reader-loses-expired-rows.md) | Mended | |
+| New | [The check of positions told a role of rows that its view hides](position-check-reads-hidden-rows.md) | Mended | |
+| New | [Without a majority, queued writes were refused a few at a time](queued-writes-refused-late.md) | Mended | |
+| New | [A replaced view made valid reads fail](replaced-view-refuses-valid-reads.md) | Mended | |
+| New | [A full node restarted with a smaller reserve, and took rows again](reserve-shrinks-at-a-restart.md) | Mended | |
+| New | [A whole restore never ended while a disk was full](restore-waits-for-a-full-node.md) | Mended | |
+| New | [A restored view inherited the grants of its namesake](restored-view-inherits-grant.md) | Mended | |
+| New | [A resumed `verify` of all tables left out those that were made since](resumed-audit-omits-new-tables.md) | Mended | |
+| New | [Restored rows outlived their retention](retention-stops-after-a-restore.md) | Mended | |
+| New | [After the upgrade, retention expired nothing for one whole period](retention-stops-after-the-upgrade.md) | Mended | |
+| New | [A node offered room for a split that it had just refused](rewrite-overwrites-a-refusal.md) | Mended | |
+| New | [An arrival time that is rounded to milliseconds is not taken for a position](rounded-arrival-is-no-position.md) | Mended | |
+| New | [`count(DISTINCT (a, b))` told equal arrays apart](rows-with-equal-arrays-counted-apart.md) | Mended | |
+| New | [The wait for a second verdict stopped clusters with a healthy majority](second-copy-holds-the-watermark.md) | Mended | |
+| New | [Shards waited for keys that no holder would send](shards-wait-for-withheld-keys.md) | Mended | |
+| New | [`WorkerTest` let real threads into the simulator](shuffle-test-raced-the-simulator.md) | Mended | |
+| New | [Small spills filled a disk that had no room for them](small-spills-pass-the-limit.md) | Mended | |
+| New | [Spools could fill a disk](spools-eat-the-reserve.md) | Mended | |
+| New | [A stop was allowed while the other two sites could not reach each other](stop-allowed-across-a-cut-link.md) | Mended | |
+| New | [A stop was allowed that ended the writes of a node beyond a cut](stop-forgets-a-node-beyond-a-cut.md) | Mended | |
+| New | [Stubs counted as copies of rows whose expiry was lost](stub-counts-as-a-copy.md) | Mended | |
+| New | [HTTP and Kafka stored `250.000` between semicolons as 250](thousands-between-semicolons.md) | Mended | |
+| New | [A time with two readings was stored in the unlikely one](time-with-two-readings.md) | Mended | |
+| New | [With secrets, libpq waited for ever for answers of certain lengths](tls-answer-never-arrives.md) | Mended | |
+| New | [A test of small statements passed only by its seed](trickle-test-passed-by-its-seed.md) | Mended | |
+| New | [`where` in a URL dropped the rows that it named](url-bytes-read-as-latin-1.md) | Mended | |
+| New | [A test of materialized views counted a draft as a kept file](view-test-counted-a-draft.md) | Mended | |
+| New | [Materialized views kept the groups of 0.6.0 after the upgrade](views-keep-groups-of-0.6.0.md) | Mended | |
+| New | [A standby that had waited dropped the backup's times](waiting-standby-drops-restored-times.md) | Mended | |
