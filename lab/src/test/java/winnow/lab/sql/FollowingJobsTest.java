@@ -413,8 +413,27 @@ class FollowingJobsTest {
 
     try (Connection member = memberWhoReads("t, calendar")) {
       KnownBug.shows("rows that a view hides", () -> assertThat(rows(member, report)).hasSize(2));
-      String until = report.replace('>', '<');
-      KnownBug.shows("rows that a view hides", () -> assertThat(rows(member, until)).isEmpty());
+    }
+  }
+
+  @Test
+  void aRolesReportMayJoinItsEndFromAView() throws SQLException {
+    execute(admin, COPY + SWAP + "; CREATE TABLE orders (id int PRIMARY KEY, due timestamptz)");
+    execute(
+        admin, "INSERT INTO orders VALUES (1, '2020-01-01'), (2, '2200-01-01'), (3, '2200-01-01')");
+    execute(admin, "CREATE VIEW mine AS TABLE orders");
+    long floor = number(admin, "SELECT watermark()");
+    execute(admin, "INSERT INTO t VALUES (3)");
+    String report = "SELECT id FROM t JOIN mine USING (id) WHERE ";
+    String inTime = report + "arrival_time(t._seq) <= due";
+    String byAge = report + "now() - arrival_time(t._seq) > timestamptz '2100-01-01' - due";
+
+    try (Connection member = memberWhoReads("t, mine")) {
+      assertThat(rows(member, inTime)).containsExactlyInAnyOrder("2", "3");
+      execute(admin, "ALTER TABLE t EXPIRE BEFORE " + floor);
+      assertThat(rows(member, inTime)).containsExactly("3");
+      assertThat(rows(member, byAge)).containsExactly("3");
+      refused("72000", member, byAge.replace('>', '<'));
     }
   }
 

@@ -6,6 +6,7 @@ import static winnow.query.engine.LowerBounds.call;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import winnow.base.row.Type;
 import winnow.query.plan.Expr;
 
@@ -13,20 +14,32 @@ import winnow.query.plan.Expr;
  * A comparison of a position with a value that is computed from one column. It bounds {@code _seq}
  * if that is the column, and the value comes from its {@code arrival_time}. That has no inverse, so
  * the comparison is tried on both ends of the expired rows.
+ *
+ * @param value computes it from the column
+ * @param valueIsLow whether the position is the greater side of the comparison
  */
-record ArrivalBound(Comparison comparison, boolean strict, boolean readsArrival) {
-  /** Compares by {@code >} or {@code >=}, for a value of the column and a position. */
-  interface Comparison {
-    Expr of(String operator, Expr column, Expr position);
+record ArrivalBound(
+    UnaryOperator<Expr> value, boolean valueIsLow, boolean strict, boolean readsArrival) {
+  /** In the year 2255, and still exact in a double. */
+  static final long LAST_MICROS = 1L << 53;
+
+  /** For a value that is the column itself. */
+  ArrivalBound(boolean valueIsLow, boolean strict) {
+    this(UnaryOperator.identity(), valueIsLow, strict, false);
   }
 
   /** The same for the column from which this expression computes the present one. */
-  ArrivalBound through(Expr value) {
+  ArrivalBound through(Expr step) {
     return new ArrivalBound(
-        (operator, column, position) ->
-            comparison.of(operator, value.substitute(_ -> column), position),
+        column -> value.apply(step.substitute(_ -> column)),
+        valueIsLow,
         strict,
-        readsArrival || Plans.calls(value, Set.of("arrival_time")));
+        readsArrival || Plans.calls(step, Set.of("arrival_time")));
+  }
+
+  /** Whether it keeps the early rows rather than the late ones, whatever the position is. */
+  Expr isUpper() {
+    return comparedAt(">", 0, valueAt(LAST_MICROS));
   }
 
   /**
@@ -40,12 +53,20 @@ record ArrivalBound(Comparison comparison, boolean strict, boolean readsArrival)
   }
 
   private Expr comparedAt(String operator, long micros, Expr position) {
+    return compared(operator, valueAt(micros), position);
+  }
+
+  private Expr valueAt(long micros) {
     Expr time = Expr.Literal.of(micros, Type.TIMESTAMPTZ);
-    return withArrival(comparison.of(operator, new Expr.Ref(0, Type.INT8), position), time);
+    return withArrival(value.apply(new Expr.Ref(0, Type.INT8)), time);
+  }
+
+  private Expr compared(String operator, Expr ofRow, Expr position) {
+    return valueIsLow ? call(operator, position, ofRow) : call(operator, ofRow, position);
   }
 
   private Expr passes(Expr column, Expr position) {
-    return comparison.of(strict ? ">" : ">=", column, position);
+    return compared(strict ? ">" : ">=", value.apply(column), position);
   }
 
   private static Expr withArrival(Expr expr, Expr time) {

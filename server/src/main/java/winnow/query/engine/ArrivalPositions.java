@@ -1,5 +1,6 @@
 package winnow.query.engine;
 
+import static winnow.query.engine.ArrivalBound.LAST_MICROS;
 import static winnow.query.engine.LowerBounds.call;
 
 import java.util.List;
@@ -20,9 +21,6 @@ import winnow.query.plan.Plan;
 record ArrivalPositions(Query query) {
   private static final long MICROS_PER_MILLI = 1000;
   private static final long UNKNOWN = Long.MIN_VALUE;
-
-  /** In the year 2255, and still exact in a double. */
-  private static final long LAST_MICROS = 1L << 53;
 
   /** 0 unless the comparison with this constant begins to hold at a row's arrival time. */
   long firstSeq(ArrivalBound bound, Expr position) {

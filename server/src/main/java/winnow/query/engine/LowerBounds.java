@@ -271,16 +271,8 @@ final class LowerBounds {
   private static Start byArrival(Expr high, Expr low, boolean strict) {
     return new All(
         List.of(
-            onOnlyColumn(
-                high,
-                low,
-                null,
-                new ArrivalBound((operator, a, b) -> call(operator, a, b), strict, false)),
-            onOnlyColumn(
-                low,
-                high,
-                null,
-                new ArrivalBound((operator, a, b) -> call(operator, b, a), strict, false))));
+            onOnlyColumn(high, low, null, new ArrivalBound(false, strict)),
+            onOnlyColumn(low, high, null, new ArrivalBound(true, strict))));
   }
 
   private static Start onOnlyColumn(

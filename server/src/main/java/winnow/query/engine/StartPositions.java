@@ -57,9 +57,11 @@ record StartPositions(Query query, boolean takesTimes) {
     }
     ArrivalBound test = bound.byArrival();
     long floor = VoidPositions.floor(query, voided.scan());
-    if (test != null && bound.counts() && takesTimes) {
+    if (test != null && (!bound.counts() || isUpper(test))) {
+      return 0;
+    } else if (test != null && takesTimes) {
       return voidStartByArrival(bound, test, voided);
-    } else if (!bound.counts() || (test != null && floor == 0)) {
+    } else if (test != null && floor == 0) {
       return 0;
     }
     Expr first =
@@ -81,6 +83,10 @@ record StartPositions(Query query, boolean takesTimes) {
       Plans.scans(source).forEach(scan -> requirePositionKept(least, scan));
     }
     return unlessHidden(found, source, voided);
+  }
+
+  private boolean isUpper(ArrivalBound test) {
+    return query.execution().foldIfSafe(test.isUpper()).equals(Expr.Literal.TRUE);
   }
 
   /** 0 unless it is void, so it excuses no other bound. The floor has a test of its own. */
