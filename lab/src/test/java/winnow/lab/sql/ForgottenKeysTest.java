@@ -6,7 +6,6 @@ import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.sql.Refusal.refused;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -17,21 +16,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
 /** Day 1 is closed, and its keys are spent. Day 2 is open, and one of its rows has not expired. */
-@Timeout(120)
-class ForgottenKeysTest {
-  private static EmbeddedNode node;
-  private static Connection db;
-  private static Connection past;
+class ForgottenKeysTest extends OnSpendingNode {
+  private Connection past;
 
   @BeforeAll
   @Timeout(120)
-  static void forget(@TempDir Path folder) throws IOException, SQLException {
-    node = EmbeddedNode.start(folder, "extent.rows=100", "expiry.graceMillis=0");
-    db = node.connect(0);
+  void forget() throws SQLException {
     past = node.connect(0);
 
     execute(
@@ -49,7 +42,7 @@ class ForgottenKeysTest {
     awaitFreedStubs("t");
   }
 
-  private static void awaitFreedStubs(String table) throws SQLException {
+  private void awaitFreedStubs(String table) throws SQLException {
     await(
         """
         SELECT forgotten_rows > 0 AND extents = (SELECT count(*) FROM sys.extents WHERE table_name = '%1$s')
@@ -57,18 +50,9 @@ class ForgottenKeysTest {
             .formatted(table));
   }
 
-  private static void await(String condition) throws SQLException {
-    while (!rows(db, condition).contains("t")) {
-      Pause.millis(20);
-    }
-  }
-
   @AfterAll
-  static void stop() throws SQLException {
-
+  void disconnect() throws SQLException {
     past.close();
-    db.close();
-    node.close();
   }
 
   @Test
@@ -87,7 +71,7 @@ class ForgottenKeysTest {
   @Test
   void thePresentWatermarkCanBeChosenOnAnIdleCluster() throws SQLException {
     execute(db, "CREATE TABLE idle (day int PRIMARY KEY); INSERT INTO idle VALUES (1)");
-    execute(db, "ALTER TABLE idle EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    expireAll("idle");
     execute(db, "ALTER TABLE idle CLOSE day BEFORE 2");
     await("SELECT forgotten_rows > 0 FROM sys.tables WHERE name = 'idle'");
     try (Connection export = node.connect(0)) {
@@ -100,7 +84,7 @@ class ForgottenKeysTest {
   @Test
   void aLiveReadIsAnsweredIfKeysGoUnderIt() throws SQLException {
     execute(db, "CREATE TABLE live (day int PRIMARY KEY); INSERT INTO live VALUES (1)");
-    execute(db, "ALTER TABLE live EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    expireAll("live");
     execute(db, "ALTER TABLE live CLOSE day BEFORE 2");
     String lateScan =
         "SELECT count(*) FROM (SELECT g FROM generate_series(1, 2000000) g WHERE md5(g::text) = '' UNION ALL SELECT day FROM keys.live) u";
@@ -114,7 +98,7 @@ class ForgottenKeysTest {
   @Test
   void onlyABlockThatBeganBeforeTheKeysWentIsRefused() throws SQLException {
     execute(db, "CREATE TABLE u (day int PRIMARY KEY); INSERT INTO u VALUES (1)");
-    execute(db, "ALTER TABLE u EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+    expireAll("u");
     try (Connection block = node.connect(0)) {
       execute(block, "SET winnow.fresh = on; BEGIN");
       assertThat(number(block, "SELECT count(*) FROM keys.u")).isEqualTo(1);

@@ -7,25 +7,19 @@ import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.sql.Refusal.refused;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import org.junit.jupiter.api.AfterAll;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
-import winnow.lab.cluster.Pause;
-import winnow.node.EmbeddedNode;
 
 /** A job's position is the number of a row. The keys of day 1 are spent, and day 2 is open. */
-@Timeout(120)
-class SpentPositionsTest {
+class SpentPositionsTest extends OnSpendingNode {
   private static final String JOB = "SELECT count(*) FROM t WHERE _seq > ";
   private static final String DAY_ZERO = "(current_date - current_date)";
   private static final String KEYS_ARE_GONE =
@@ -33,30 +27,17 @@ class SpentPositionsTest {
       SELECT sum(value) < 100 AND NOT EXISTS (TABLE keys.t)
       FROM sys.meters WHERE name = 'winnow.judge.keys'""";
 
-  private static EmbeddedNode node;
-  private static Connection db;
-
   @BeforeAll
   @Timeout(120)
-  static void spend(@TempDir Path folder) throws IOException, SQLException {
-    node = EmbeddedNode.start(folder, "extent.rows=100", "expiry.graceMillis=0");
-    db = node.connect(0);
+  void spend() throws SQLException {
     execute(db, "CREATE TABLE t (d int, k int, amount int, PRIMARY KEY (d, k))");
     execute(db, "INSERT INTO t SELECT 1, g, 1 FROM generate_series(1, 100) g");
     execute(db, "ALTER TABLE t CLOSE d BEFORE 2");
-    execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
-    while (!rows(db, KEYS_ARE_GONE).contains("t")) {
-      Pause.millis(20);
-    }
+    expireAll("t");
+    await(KEYS_ARE_GONE);
     execute(db, "INSERT INTO t SELECT 2, g, 1 FROM generate_series(1, 10) g");
     execute(db, "CREATE TABLE jobs (name text PRIMARY KEY, d bigint, k int)");
     execute(db, "INSERT INTO jobs VALUES ('1 50', 1, 50), ('2 50', 2, 50), ('2 4', 2, 4)");
-  }
-
-  @AfterAll
-  static void stop() throws SQLException {
-    db.close();
-    node.close();
   }
 
   @ParameterizedTest
@@ -69,6 +50,8 @@ class SpentPositionsTest {
         "(SELECT p._seq FROM t p JOIN jobs USING (d, k) WHERE name = '%d %d')",
         "(SELECT p._seq FROM jobs LEFT JOIN keys.t p USING (d, k) WHERE name = '%d %d')",
         "(SELECT _seq FROM t WHERE (d, k) IN (SELECT d, k FROM jobs WHERE name = '%d %d'))",
+        "(SELECT _seq FROM keys.t WHERE (d, k) IN (SELECT d, k FROM jobs WHERE name = '%d %d') AND NOT _excluded)",
+        "(SELECT _seq FROM t WHERE amount = 1 AND d = " + DAY_ZERO + " + %d AND k = %d)",
         """
         (SELECT _seq FROM t WHERE d = (SELECT d FROM jobs WHERE name = '%1$d %2$d')
           AND k = (SELECT k FROM jobs WHERE name = '%1$d %2$d'))"""
@@ -78,6 +61,17 @@ class SpentPositionsTest {
 
     assertThat(number(db, JOB + position.formatted(2, 50))).isZero();
     assertThat(number(db, JOB + position.formatted(2, 4))).isEqualTo(6);
+
+    for (String job :
+        List.of(
+            "SELECT name FROM jobs WHERE _seq > #",
+            "SELECT arrival_time(_seq) FROM jobs WHERE _seq > #",
+            "SELECT name FROM jobs WHERE arrival_time(_seq) >= arrival_time(#)")) {
+      String query = job.replace("#", position);
+      refused("72000", db, query.formatted(1, 50));
+      assertThat(rows(db, query.formatted(2, 50))).as(job).isEmpty();
+      assertThat(rows(db, query.formatted(2, 4))).as(job).hasSize(3);
+    }
   }
 
   @Test
@@ -92,7 +86,7 @@ class SpentPositionsTest {
         "SELECT count(*) FROM jobs WHERE _seq > (SELECT _seq FROM keys.t WHERE k = 4 AND d = ";
     assertThat(number(db, job + "2)")).isEqualTo(3);
 
-    KnownBug.shows("an error 72000", () -> refused("72000", db, job + "1)"));
+    refused("72000", db, job + "1)");
   }
 
   @Test
@@ -100,8 +94,7 @@ class SpentPositionsTest {
     String job =
         "SELECT count(*) FROM jobs WHERE arrival_time(_seq) > (SELECT arrival_time(_seq) FROM t WHERE amount = 1 AND k = 50 AND d = ";
     refused("72000", db, job + "1)");
-
-    KnownBug.shows("an error 72000", () -> refused("72000", db, job + DAY_ZERO + " + 1)"));
+    refused("72000", db, job + DAY_ZERO + " + 1)");
   }
 
   @Test
@@ -110,9 +103,34 @@ class SpentPositionsTest {
         " FROM t WHERE _seq > (SELECT _seq FROM t WHERE k = 50 AND d = " + DAY_ZERO + " + 2)";
     assertThat(rows(db, "SELECT k" + job)).isEmpty();
 
-    KnownBug.shows(
-        "closed and has expired",
-        () -> assertThat(rows(db, "SELECT arrival_time(_seq)" + job)).isEmpty());
+    assertThat(rows(db, "SELECT arrival_time(_seq)" + job)).isEmpty();
+  }
+
+  @Test
+  void soMayOneWhoseDateIsComparedWithATime() throws SQLException {
+    execute(db, "CREATE TABLE days (day date PRIMARY KEY); INSERT INTO days VALUES ('2020-01-01')");
+    execute(db, "ALTER TABLE days CLOSE day BEFORE '2020-01-02'");
+    expireAll("days");
+    await("SELECT NOT EXISTS (TABLE keys.days)");
+    String job = "SELECT name FROM jobs WHERE _seq > (SELECT _seq FROM days WHERE day %s)";
+
+    assertThat(rows(db, job.formatted("> now() - interval '2 days'"))).isEmpty();
+    assertThat(rows(db, job.formatted(">= timestamp '2020-01-01 00:01'"))).isEmpty();
+    refused("72000", db, job.formatted("> timestamp '2019-12-31 23:59'"));
+    refused("72000", db, job.formatted("< now()"));
+  }
+
+  @Test
+  void soMayOneThatARoleSeeksThroughAView() throws SQLException {
+    execute(db, "CREATE VIEW marks AS SELECT d, k, _seq AS seq FROM t WHERE k < 1000");
+    execute(db, "CREATE ROLE clerk; GRANT SELECT ON marks, jobs TO clerk");
+    String job =
+        "SELECT name FROM jobs WHERE _seq > (SELECT seq FROM marks WHERE d = 2 AND k = %d)";
+    try (Connection clerk = DriverManager.getConnection(db.getMetaData().getURL(), "clerk", "")) {
+      assertThat(rows(clerk, job.formatted(4))).hasSize(3);
+
+      KnownBug.shows("a view hides", () -> assertThat(rows(clerk, job.formatted(50))).isEmpty());
+    }
   }
 
   @Test

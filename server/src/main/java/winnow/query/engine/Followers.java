@@ -71,8 +71,11 @@ final class Followers {
   }
 
   private void checkAllBut(Plan plan, UnaryOperator<Expr> hiding) {
-    if (Plans.has(
-        plan, each -> each instanceof Plan.Scan scan && voidPositions.apply(scan).mayExist())) {
+    if (Plans.scans(plan)
+        .anyMatch(
+            scan ->
+                voidPositions.apply(scan).mayExist()
+                    || SpentPositions.of(query, scan).mayExist())) {
       check(withArguments(plan, hiding), OPEN);
     }
   }
@@ -81,7 +84,19 @@ final class Followers {
   private Plan withArguments(Plan plan, UnaryOperator<Expr> hiding) {
     return plan.map(
         input -> withArguments(input, hiding),
-        expr -> query.execution().foldIfSafe(hiding.apply(expr)));
+        expr ->
+            query
+                .execution()
+                .foldIfSafe(
+                    plan instanceof Plan.Scan scan ? filterOf(scan, hiding) : hiding.apply(expr)));
+  }
+
+  /** Terms on other columns than {@code _seq} stay readable, since they may seek a position. */
+  private static Expr filterOf(Plan.Scan scan, UnaryOperator<Expr> hiding) {
+    return Expr.and(
+        scan.filter().conjuncts().stream()
+            .map(term -> readsRowNumber(scan, term) ? hiding.apply(term) : term)
+            .toList());
   }
 
   private void check(Plan plan, Start above) {

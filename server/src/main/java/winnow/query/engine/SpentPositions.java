@@ -3,7 +3,10 @@ package winnow.query.engine;
 import static winnow.query.engine.LowerBounds.call;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import winnow.base.row.Kind;
+import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -14,16 +17,50 @@ import winnow.query.read.Pushdown;
  * Tells whether a scan that found no position may have sought a {@linkplain TableLifetime#spent
  * spent} key. Only its value tells such a key from one that never came.
  */
-record SpentPositions(Plan.Scan scan, TableLifetime lifetime) {
+record SpentPositions(Query query, Plan.Scan scan, TableLifetime lifetime) {
+  private static final Set<String> LOWER_BOUNDS = Set.of(">", ">=", "=");
+
   /** By the newest state, since the key index does not wait for the query's. */
   static SpentPositions of(Query query, Plan.Scan scan) {
     return new SpentPositions(
-        scan, query.shared().ledger().state().catalog().objects().lifetimeOf(scan.table().id()));
+        query,
+        scan,
+        query.shared().ledger().state().catalog().objects().lifetimeOf(scan.table().id()));
+  }
+
+  boolean mayExist() {
+    return scan.columns().contains(Plan.Scan.SEQ)
+        && lifetime.spent().bound() != ClosedPeriod.NO_BOUND;
   }
 
   boolean mayPassFilter() {
-    return scan.columns().contains(Plan.Scan.SEQ)
-        && ExpiredRows.mayPassSpentKeys(Pushdown.of(scan), lifetime);
+    return mayExist()
+        && ExpiredRows.mayPassSpentKeys(Pushdown.of(scan), lifetime)
+        && scan.filter().conjuncts().stream().noneMatch(this::asksForLaterDays);
+  }
+
+  /** {@link Pushdown} has no condition for a date that is compared with a time. */
+  private boolean asksForLaterDays(Expr term) {
+    if (!(term instanceof Expr.Call(String operator, List<Expr> sides, _, _)
+        && LOWER_BOUNDS.contains(operator))) {
+      return false;
+    }
+    Expr time = sides.getFirst();
+    return time.type().kind().isTime()
+        && time.operands().size() == 1
+        && time.operands().getFirst() instanceof Expr.Ref day
+        && day.type().kind() == Kind.DATE
+        && ColumnOrigins.isColumn(day, scan, lifetime.closed().column())
+        && query
+            .execution()
+            .foldIfSafe(call("<", ofLastSpent(time), sides.getLast()))
+            .equals(Expr.Literal.TRUE);
+  }
+
+  /** Takes an expression that reads only the closed column. */
+  private Expr ofLastSpent(Expr expr) {
+    return expr.substitute(
+        at -> Expr.Literal.of(lifetime.spent().bound() - 1, scan.types().get(at)));
   }
 
   /**
@@ -60,9 +97,7 @@ record SpentPositions(Plan.Scan scan, TableLifetime lifetime) {
     } else if (!ColumnOrigins.isColumn(own, scan, lifetime.closed().column())) {
       return true;
     }
-    long lastSpent = lifetime.spent().bound() - 1;
-    Expr last = own.substitute(at -> Expr.Literal.of(lastSpent, scan.types().get(at)));
-    return hasRow.test(new Plan.Filter(other, call("<=", value, last)));
+    return hasRow.test(new Plan.Filter(other, call("<=", value, ofLastSpent(own))));
   }
 
   private static boolean passesRowsOn(Plan plan) {

@@ -100,11 +100,14 @@ record StartPositions(Query query, boolean takesTimes) {
         }
         return 0;
       }
-      Batch row = run(least(new Plan.Project(source, List.of(time))));
-      if (row == null || row.column(0).isNull(0)) {
-        Plans.scans(source)
-            .filter(scan -> onlyKey(scan) != null)
-            .forEach(scan -> requirePositionKept(source, scan));
+      Plan times =
+          new Plan.Filter(
+              new Plan.Project(source, List.of(time)),
+              call("is not null", new Expr.Ref(0, time.type())));
+      Batch row = run(least(times));
+      if (row == null) {
+        Plan anyStart = least(new Plan.Project(times, List.of(number(Long.MAX_VALUE))));
+        Plans.scans(source).forEach(scan -> requirePositionKept(anyStart, scan));
         return 0;
       }
       time = Expr.Literal.of(row.column(0), 0, time.type());
@@ -116,7 +119,7 @@ record StartPositions(Query query, boolean takesTimes) {
     return source == null ? seq : unlessHidden(seq, source, voided);
   }
 
-  /** Of a plan with one column. NULL comes last. */
+  /** Of a plan with one column. */
   private static Plan least(Plan values) {
     SortKey order = SortKey.ascending(Expr.refs(values.types()).getFirst());
     return new Plan.Limit(new Plan.Sort(values, List.of(order)), number(1), null);
@@ -188,17 +191,17 @@ record StartPositions(Query query, boolean takesTimes) {
   /** A position that is an expired row's number would be NULL, and no row would pass it. */
   private void requirePositionKept(Plan position, Plan.Scan scan) {
     long floor = VoidPositions.floor(query, scan);
-    if (!mayLackRows(scan)) {
+    BytesColumn key = onlyKey(scan);
+    boolean seeksByKey =
+        key != null || scan.mode() == Plan.Mode.KEYS || readsOnlyKeyAndNumber(scan);
+    if (!seeksByKey || !mayLackRows(scan)) {
       return;
     } else if (!mayRead(position) && probed().byColumn().contains(scan.table().id())) {
       throw ExpiredRows.positionIsHidden();
     }
-    BytesColumn key = onlyKey(scan);
     long seq = KeyLookup.ABSENT;
     if (key != null) {
       seq = query.winnersEver(scan, key).seqs()[0];
-    } else if (scan.mode() != Plan.Mode.KEYS && !readsOnlyKeyAndNumber(scan)) {
-      return;
     } else if (floor > 0) {
       long start = firstNumber(withExpiredWinners(position, scan));
       seq = start > 0 ? Math.min(start, floor - 1) : seq;
