@@ -14,11 +14,14 @@
 
 **A gap in the fix.** The tester of the operator's fixes (a model) showed that a position from `keys.t` by a part of the key still gave no rows. `SpentPositionsTest.aPartOfTheKey…` failed before that was refused too.
 
-**Open.** The tester of the last fixes (a model) found these. The causes were only read, and no fix was tried. `SpentPositionsTest` has the first three as known bugs, and `FollowingJobsTest.aRolesReportMayJoin…` the last.
+**More gaps.** The tester of the last fixes (a model) found these, and a wider test found the third row. `SpentPositionsTest` failed for each before its fix.
 
-| Query | Outcome | Cause |
+| Query | Outcome | Cause and fix |
 |---|---|---|
-| A position from `keys.c`, for a table without a floor | No rows and no error | `Followers.checkAllBut` skips the check. |
-| A position by `arrival_time`, from a spent key at `current_date - 40` | The same | The `OR` of `ClockBounds` hides the key's condition. |
-| A missing key of an open day, sought by the clock or through a role's view | A new, needless `72000` | The same, for the clock. |
-| A role's join with an upper bound on `arrival_time` from a view | A needless refusal | `mayRun` refuses before the bound's direction is known. |
+| A position from `keys.c`, for a table without a floor | No rows and no error | The check ran only if a scan had void positions. It now also runs if one has spent keys. |
+| A position from a key at `current_date - 40`, in a statement with `arrival_time` | The same, or a needless `72000` for an open day | The `OR` of `ClockBounds` hid the key's condition. A scan's terms that do not read `_seq` are now left alone. |
+| A position by `arrival_time` from a joined key | No rows and no error | Only a constant key was sought again. Times and numbers now have one rule. |
+| A missing key at `d > now() - interval '2 days'` | A needless `72000` | No condition is pushed down for a date beside a time. The comparison is now tried on the last spent day. |
+
+**No fix for a missing key that a role seeks through a view.** A row of an open period can have expired too. Take two histories: in one the key came and expired, and in the other it never came. The view shows the same in both.
+An error in only the first tells the role of a key that the view may have hidden, and no error lets the job miss rows. So both are refused. `SpentPositionsTest.soMayOneThatARoleSeeks…` is expected to fail.
