@@ -27,7 +27,7 @@ public record ForgottenStubs(
       left = stubs.removeFrom(left, table);
     }
     String wholeFrom = Long.toString(due.getLast().since);
-    return state.with(left).with(state.catalog().withProperty(property(table), wholeFrom));
+    return state.with(left).with(state.catalog().withProperty(wholeFromProperty(table), wholeFrom));
   }
 
   /** The extents without any stubs that a table has begun to forget. */
@@ -37,7 +37,11 @@ public record ForgottenStubs(
 
   /** The first watermark at which a table still has all the stubs that it showed. */
   public static long wholeFrom(Catalog catalog, long table) {
-    return Long.parseLong(catalog.properties().getOrDefault(property(table), "0"));
+    return Long.parseLong(catalog.properties().getOrDefault(wholeFromProperty(table), "0"));
+  }
+
+  public static String wholeFromProperty(long table) {
+    return "table/" + table + "/keys-whole-from";
   }
 
   /** Whether some stubs go on showing until another row is numbered. */
@@ -53,9 +57,5 @@ public record ForgottenStubs(
         : extents.without(
             table,
             ids.stream().map(id -> requireNonNull(extents.frozenOf(table).get(id))).toList());
-  }
-
-  private static String property(long table) {
-    return "table/" + table + "/keys-whole-from";
   }
 }

@@ -135,7 +135,8 @@ public final class Backup {
             table -> sum(table, Part::rows),
             table -> sum(table, p -> p.rows() - p.winners()),
             BackupTable.all(earlier, null).stream()
-                .collect(Collectors.toMap(old -> old.table().id(), BackupTable::unsaved)));
+                .collect(Collectors.toMap(old -> old.table().id(), BackupTable::unsaved)),
+            later);
     BackupManifest finished = withParts(earlier).finished(saved, times(earlier, cut));
     // The retries may have outlasted a restart of all nodes from older copies.
     runs.requireHistory(cut, look());

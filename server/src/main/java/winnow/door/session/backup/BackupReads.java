@@ -71,6 +71,11 @@ final class BackupReads {
     Map<String, String> properties = new TreeMap<>(allowed.properties());
     properties.keySet().removeIf(name -> name.startsWith("kafka") || LockCommand.owns(name));
     List<Table> tables = List.copyOf(state.catalog().published().tables().values());
+    Map<Long, Long> losers = losersOfClosed(state, tables);
+    for (long table : losers.keySet()) {
+      long forgotten = saved.extents().archiveOf(table).removed().rows();
+      properties.put(CountedCut.forgottenProperty(table), Long.toString(forgotten));
+    }
     return new CountedCut(
         new BackupCut(
             state.cluster().id(),
@@ -85,7 +90,7 @@ final class BackupReads {
                 .map(item -> asFreed(state, item))
                 .toList()),
         numberedRows(state, tables),
-        losersOfClosed(state, tables));
+        losers);
   }
 
   /** A backup may have only the keys of rows below a floor, so no restored past can show those. */

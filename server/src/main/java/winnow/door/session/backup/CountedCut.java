@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
 import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.catalog.CatalogItem;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.TableLifetime;
@@ -24,6 +26,14 @@ public record CountedCut(BackupCut cut, Map<Long, Long> rows, Map<Long, Long> lo
   public static final Envelope<CountedCut> FORMAT =
       new Envelope<>("counted backup cut", 2, CountedCut.class);
 
+  /**
+   * Says how many of a table's rows {@code keys.*} no longer showed at the cut. The command of
+   * 0.6.0 would refuse a field for it.
+   */
+  static String forgottenProperty(long table) {
+    return "table/" + table + "/forgotten-at-cut";
+  }
+
   public CountedCut without(Predicate<Table> unwanted) {
     return new CountedCut(cut.without(unwanted), rows, losers);
   }
@@ -35,12 +45,17 @@ public record CountedCut(BackupCut cut, Map<Long, Long> rows, Map<Long, Long> lo
 
   /**
    * The cut of a backup that has so many rows and losers. Its floors count no others as expired:
-   * those are its {@link UnsavedKeys}.
+   * those are its {@link UnsavedKeys}. Unless it has just the keys that {@code keys.*} showed, a
+   * restored cluster refuses the reads of spent ones up to its watermark.
    *
    * @param before what the folder's run before lacked, by table id
+   * @param later a catalog from after the backup's rows were counted
    */
   public BackupCut having(
-      LongUnaryOperator savedRows, LongUnaryOperator savedLosers, Map<Long, UnsavedKeys> before) {
+      LongUnaryOperator savedRows,
+      LongUnaryOperator savedLosers,
+      Map<Long, UnsavedKeys> before,
+      Catalog later) {
     Map<String, String> properties = new TreeMap<>();
     before.forEach((table, unsaved) -> properties.putAll(unsaved.properties(table)));
     properties.putAll(cut.properties());
@@ -53,6 +68,12 @@ public record CountedCut(BackupCut cut, Map<Long, Long> rows, Map<Long, Long> lo
           }
           long missing = rows.getOrDefault(table, 0L) - savedRows.applyAsLong(table);
           properties.putAll(unsaved(table, missing, lifetime, before.get(table)).properties(table));
+          String forgotten = properties.remove(forgottenProperty(table));
+          if ((forgotten != null && Long.parseLong(forgotten) != missing)
+              || ForgottenStubs.wholeFrom(later, table) > cut.watermark()) {
+            properties.put(
+                ForgottenStubs.wholeFromProperty(table), Long.toString(cut.watermark() + 1));
+          }
           RowFloor.Expired all = lifetime.floor().expired();
           var saved =
               new RowFloor.Expired(
