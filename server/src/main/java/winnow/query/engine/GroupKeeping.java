@@ -20,6 +20,7 @@ import winnow.base.host.MemoryPool;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Restoration;
 import winnow.query.engine.kept.GroupKeepers;
 import winnow.query.engine.kept.GroupMessages;
 import winnow.query.engine.kept.KeptLayout;
@@ -99,7 +100,7 @@ final class GroupKeeping {
   List<GroupMessages.ViewCopy> describe() {
     LedgerState state = ledger.state();
     Stream<GroupMessages.ViewCopy> copies =
-        allViews().stream()
+        allViews(state).stream()
             .flatMap(
                 view ->
                     Stream.ofNullable(kept.get(nameOf(view, state)))
@@ -114,8 +115,11 @@ final class GroupKeeping {
     return Stream.concat(copies, unplanned).toList();
   }
 
-  private List<ViewLayouts.Entry> allViews() {
-    return views.byTable().values().stream().flatMap(List::stream).toList();
+  /** None during a restore, whose watermark may still be one at which no rows can be read. */
+  private List<ViewLayouts.Entry> allViews(LedgerState state) {
+    return Restoration.running(state.catalog()) != null
+        ? List.of()
+        : views.byTable().values().stream().flatMap(List::stream).toList();
   }
 
   private static String nameOf(ViewLayouts.Entry view, LedgerState state) {
@@ -125,7 +129,8 @@ final class GroupKeeping {
   private boolean tend() {
     LedgerState state = ledger.state();
     Map<String, ViewLayouts.Entry> named =
-        allViews().stream().collect(Collectors.toMap(view -> nameOf(view, state), view -> view));
+        allViews(state).stream()
+            .collect(Collectors.toMap(view -> nameOf(view, state), view -> view));
     kept.forEach(
         (name, groups) -> {
           if (!named.containsKey(name) || groups.stack().isUnusable()) {
