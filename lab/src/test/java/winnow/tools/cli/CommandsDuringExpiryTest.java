@@ -79,6 +79,16 @@ class CommandsDuringExpiryTest {
     assertThat(readsLatest.hasActed()).isTrue();
   }
 
+  @Test
+  void anAuditGivesNoVerdictOnATableThatWasDroppedBeforeItsReport() throws Exception {
+    fill(Duration.ofDays(1));
+    ListedTable planned = ListedTable.all(db).get("t");
+    var table = new VerifyPlan.Subject("t", watermark, 200, List.of());
+    execute(db, "DROP TABLE t");
+
+    assertThatThrownBy(() -> table.addsUp(db, planned, 100)).hasMessageContaining("dropped");
+  }
+
   private void assertAuditAgrees(Connection auditor, ListedTable listed) throws SQLException {
     assertThat(new VerifySlice("t", List.of("id", "v"), 0, 1000).audit(auditor, listed, watermark))
         .isEqualTo(new VerifySlice.Finding(200, 150, 0, 150, List.of()));

@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import winnow.base.row.SqlState;
 import winnow.tools.files.Client;
 
 /** What the {@code sys} tables say of one table today, under whatever name it has got. */
@@ -18,10 +19,15 @@ record ListedTable(long id) {
             row -> Map.entry(row.getString(1), new ListedTable(row.getLong(2)))));
   }
 
-  /** A column of {@code sys.tables}, or 0 once the table is dropped. */
+  /** A column of {@code sys.tables}. It fails once the table is dropped. */
   long number(Connection open, String column) throws SQLException {
     String query = "SELECT " + column + " FROM sys.tables WHERE name" + isOwn();
-    return today(open, query, row -> row.getLong(1)).stream().findFirst().orElse(0L);
+    return today(open, query, row -> row.getLong(1)).stream()
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SQLException(
+                    "a table was dropped during the audit", SqlState.UNDEFINED_TABLE.code()));
   }
 
   Map<String, String> options(Connection open) throws SQLException {
