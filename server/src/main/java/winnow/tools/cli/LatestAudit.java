@@ -7,9 +7,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import winnow.base.row.SqlState;
 import winnow.base.row.TableOption;
 import winnow.base.value.Identifiers;
-import winnow.cluster.ledger.catalog.UnsavedKeys;
 
 /**
  * Works out the latest rows of a slice from its keys, expired ones included, and compares their
@@ -30,8 +30,9 @@ final class LatestAudit {
     try {
       return faults(statement, slice, listed, floor, "latest." + Identifiers.quote(slice.table()));
     } catch (SQLException failure) {
-      // No reader gets those rows either, so there is nothing to compare.
-      if (String.valueOf(failure.getMessage()).contains(UnsavedKeys.MAY_HAVE_AMENDED)) {
+      // Its backup lacked keys. No reader gets those rows either, so there is nothing to compare.
+      if (SqlState.WRONG_STATE.code().equals(failure.getSQLState())
+          && listed.number(statement.getConnection(), "forgotten_rows") > 0) {
         return List.of();
       }
       throw failure;

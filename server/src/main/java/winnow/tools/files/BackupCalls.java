@@ -41,7 +41,7 @@ final class BackupCalls {
       try {
         return question.ask(open);
       } catch (SQLException failure) {
-        if (!String.valueOf(failure.getMessage()).contains(CutPoint.LOAD_IS_SHOWING)) {
+        if (!CutPoint.LOAD_IS_SHOWING.code().equals(failure.getSQLState())) {
           throw failure;
         }
       }

@@ -15,9 +15,6 @@ import winnow.cluster.ledger.Catalog;
  * @param below rows with a lower number may have been amended by those
  */
 public record UnsavedKeys(long rows, long below) {
-  /** A part of the refusal of {@link #requireAmendments}. */
-  public static final String MAY_HAVE_AMENDED = "lacked keys that may have amended";
-
   public static UnsavedKeys of(Map<String, String> properties, long table) {
     return new UnsavedKeys(
         Long.parseLong(properties.getOrDefault(rowsProperty(table), "0")),
@@ -39,8 +36,8 @@ public record UnsavedKeys(long rows, long below) {
     if ((catalog.moment().watermark() < floor.since() ? floor.freed() : floor.seq()) < below) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
-          "the backup of \"%s\" %s its rows below _seq %d"
-              .formatted(table.name(), MAY_HAVE_AMENDED, below),
+          "the backup of \"%s\" lacked keys that may have amended its rows below _seq %d"
+              .formatted(table.name(), below),
           "Read the table itself, or let those rows go with ALTER TABLE ... EXPIRE BEFORE %d."
               .formatted(below));
     }

@@ -12,8 +12,11 @@ import winnow.cluster.ledger.LoadPause;
 
 /** Waits for a place in the sequence at which a backup or an export may end. */
 public final class CutPoint {
-  /** The message of a refusal that is no fault, so that a command may go on asking. */
-  public static final String LOAD_IS_SHOWING = "a large transaction's rows are still arriving";
+  /**
+   * A refusal that is no fault, so that a command may go on asking. Those of 0.6.0 try again after
+   * any code that begins with 57P0.
+   */
+  public static final SqlState LOAD_IS_SHOWING = new SqlState("57P0L");
 
   private static final long WAIT_MILLIS = 10_000;
 
@@ -64,7 +67,10 @@ public final class CutPoint {
                           SqlState.UNAVAILABLE,
                           "the watermark is held back, so a backup would lack acknowledged rows",
                           "winnow status shows what it waits for.")
-                      : new WinnowException(SqlState.UNAVAILABLE, LOAD_IS_SHOWING, "Try again.");
+                      : new WinnowException(
+                          LOAD_IS_SHOWING,
+                          "a large transaction's rows are still arriving",
+                          "Try again.");
                 }));
   }
 }
