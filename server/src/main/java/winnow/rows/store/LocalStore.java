@@ -114,7 +114,7 @@ public final class LocalStore implements Store {
     SharedFile.Lease stub =
         newest.extents().unfrozen().containsKey(extent) ? transfers.stubbed().tryLease(log) : null;
     if (stub != null) {
-      Rows keys = new StubbedLogs.AsLog(stub.rows());
+      Rows keys = StubbedLogs.asLog(stub.rows());
       return new Opened(stub, keys, unfrozen.seqs(), unfrozen.losers(), log, shelf.compared());
     }
     return openSegment(newest, table, extent);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.DiskRoom.Use;
 import winnow.base.row.Batch;
@@ -61,7 +62,7 @@ final class StubbedLogs {
   private FileId shorten(Segment old, Extent extent) {
     try (Draft whole = draft();
         Draft stub = draft()) {
-      Rows padded = new Padded(old, extent.key());
+      Rows padded = new Padded(old, extent.key()::contains);
       long checksum =
           SegmentWriter.write(
               padded,
@@ -86,35 +87,12 @@ final class StubbedLogs {
   }
 
   /** Hides that the rows are a segment's, whose length and losers need not be the ledger's. */
-  record AsLog(Rows stub) implements Rows {
-    @Override
-    public int rows() {
-      return stub.rows();
-    }
-
-    @Override
-    public int columnCount() {
-      return stub.columnCount();
-    }
-
-    @Override
-    public Batch read(int[] columns, int from, int to) {
-      return stub.read(columns, from, to);
-    }
-
-    @Override
-    public Batch readWithin(int[] columns, int from, int to, long bytes) {
-      return stub.readWithin(columns, from, to, bytes);
-    }
-
-    @Override
-    public Batch fetch(int[] columns, int[] offsets, int count) {
-      return stub.fetch(columns, offsets, count);
-    }
+  static Rows asLog(Rows stub) {
+    return new Padded(stub, _ -> true);
   }
 
-  /** A stub's keys, with zeros in the other columns. */
-  private record Padded(Rows stub, List<Integer> key) implements Rows {
+  /** Some columns of a stub, with zeros in the others. */
+  private record Padded(Rows stub, IntPredicate isRead) implements Rows {
     @Override
     public int rows() {
       return stub.rows();
@@ -127,28 +105,28 @@ final class StubbedLogs {
 
     @Override
     public Batch read(int[] columns, int from, int to) {
-      return pad(columns, stub.read(keysAmong(columns), from, to));
+      return pad(columns, stub.read(readAmong(columns), from, to));
     }
 
     @Override
     public Batch readWithin(int[] columns, int from, int to, long bytes) {
-      return pad(columns, stub.readWithin(keysAmong(columns), from, to, bytes));
+      return pad(columns, stub.readWithin(readAmong(columns), from, to, bytes));
     }
 
     @Override
     public Batch fetch(int[] columns, int[] offsets, int count) {
-      return pad(columns, stub.fetch(keysAmong(columns), offsets, count));
+      return pad(columns, stub.fetch(readAmong(columns), offsets, count));
     }
 
-    private int[] keysAmong(int[] columns) {
-      return Arrays.stream(columns).filter(key::contains).toArray();
+    private int[] readAmong(int[] columns) {
+      return Arrays.stream(columns).filter(isRead).toArray();
     }
 
     private Batch pad(int[] columns, Batch keys) {
       var next = keys.columns().iterator();
       List<Column> all =
           Arrays.stream(columns)
-              .mapToObj(at -> key.contains(at) ? next.next() : LongColumn.of(new long[keys.rows()]))
+              .mapToObj(at -> isRead.test(at) ? next.next() : LongColumn.of(new long[keys.rows()]))
               .toList();
       return new Batch(keys.rows(), all);
     }
