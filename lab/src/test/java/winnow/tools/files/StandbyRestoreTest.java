@@ -62,6 +62,9 @@ class StandbyRestoreTest {
 
       assertThat(run(fresh, "restore", backup)).contains("an earlier run").endsWith("exit 0");
       assertThat(rows(restored, "SELECT id FROM t")).containsExactly("1");
+      assertThat(run(fresh, "restore", backup))
+          .contains("has finished the restore of an earlier run")
+          .endsWith("exit 1");
     }
   }
 

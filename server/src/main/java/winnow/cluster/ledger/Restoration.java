@@ -53,9 +53,13 @@ public final class Restoration {
     return catalog.properties().get(RUNNING);
   }
 
-  /** While a restore runs, the mark may be that of its backup's cluster. */
+  /** Null while a restore runs, when the mark may be that of its backup's cluster. */
+  public static @Nullable String finished(Catalog catalog) {
+    return running(catalog) == null ? catalog.properties().get(FINISHED) : null;
+  }
+
   public static boolean hasFinished(Catalog catalog, String backup) {
-    return running(catalog) == null && backup.equals(catalog.properties().get(FINISHED));
+    return backup.equals(finished(catalog));
   }
 
   public static long unusedNumbers(Catalog catalog) {
@@ -82,6 +86,13 @@ public final class Restoration {
 
   public static boolean hasGaps(Catalog catalog) {
     return !catalog.properties(GAP).isEmpty();
+  }
+
+  /** Whether a restore is under way, or has left its gap since this watermark. */
+  public static boolean cameAfter(Catalog catalog, long watermark) {
+    return running(catalog) != null
+        || catalog.properties(GAP).values().stream()
+            .anyMatch(resumed -> watermark < Long.parseLong(resumed));
   }
 
   /** Null unless only the cluster that a backup came from can have had this watermark. */

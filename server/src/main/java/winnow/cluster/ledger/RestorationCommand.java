@@ -140,13 +140,6 @@ public sealed interface RestorationCommand {
     return until;
   }
 
-  /** Whether a restore is under way, or has left its gap since this watermark. */
-  static boolean cameAfter(Catalog catalog, long watermark) {
-    return Restoration.running(catalog) != null
-        || catalog.properties(Restoration.GAP).values().stream()
-            .anyMatch(resumed -> watermark < Long.parseLong(resumed));
-  }
-
   private static LedgerState jump(LedgerState state, long seq, long rows, long losers) {
     LedgerState noted = set(state, Restoration.GAP + state.watermark(), Long.toString(seq));
     return moveTo(set(noted, Restoration.UNUSED, Long.toString(seq - rows)), seq, losers);

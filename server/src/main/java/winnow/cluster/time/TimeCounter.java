@@ -14,7 +14,6 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.Restoration;
-import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Timeline;
 
 /**
@@ -63,8 +62,7 @@ public final class TimeCounter {
       countFrom(stored, host.nowMillis());
     }
     boolean follows = ledger.leader() != Network.NOBODY && !ledger.leads();
-    watched |=
-        follows && stored != null && !RestorationCommand.cameAfter(catalog, stored.watermark());
+    watched |= follows && stored != null && !Restoration.cameAfter(catalog, stored.watermark());
   }
 
   private synchronized void countFrom(@Nullable CountedTime time, long atMillis) {

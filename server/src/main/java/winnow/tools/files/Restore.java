@@ -114,11 +114,14 @@ public final class Restore {
   private void restoreCluster(
       BackupCrew crew, BackupManifest last, BackupCut cut, Progress progress)
       throws SQLException, IOException {
-    String call = BackupCalls.of("restore_running");
-    String running =
-        crew.ask(open -> BackupCalls.ifKnown(open, call, row -> row.getString(1))).orElse("");
-    BackupManifest earlier =
-        running.isEmpty() || running.equals(cut.name()) ? null : last.asOf(folder, running);
+    BackupManifest finished = earlierRun(crew, "restore_finished", last, cut);
+    if (finished != null) {
+      throw Problems.of(
+          "this cluster has finished the restore of an earlier run of the backup, at watermark "
+              + finished.watermark(),
+          "It cannot take what later runs have added. For that, restore into a new cluster.");
+    }
+    BackupManifest earlier = earlierRun(crew, "restore_running", last, cut);
     if (earlier == null) {
       new RestoreOfCluster(crew, folder, last, cut, progress, out).run(chosen);
       return;
@@ -132,5 +135,15 @@ public final class Restore {
     new RestoreOfCluster(
             crew, folder, earlier, Objects.requireNonNull(earlier.cut()), progress, out)
         .run(tables);
+  }
+
+  /** The run whose cut a procedure names, if that is one of the folder's before its last. */
+  private @Nullable BackupManifest earlierRun(
+      BackupCrew crew, String procedure, BackupManifest last, BackupCut lastCut)
+      throws SQLException, IOException {
+    String call = BackupCalls.of(procedure);
+    String name =
+        crew.ask(open -> BackupCalls.ifKnown(open, call, row -> row.getString(1))).orElse("");
+    return name.isEmpty() || name.equals(lastCut.name()) ? null : last.asOf(folder, name);
   }
 }

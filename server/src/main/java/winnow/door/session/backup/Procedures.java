@@ -115,7 +115,8 @@ public final class Procedures {
               });
       case "backup_finish/5" ->
           row(Type.TEXT, () -> noteBackup(text(0), number(1), text(2), text(3), number(4) == 1));
-      case "restore_running/0" -> row(Type.TEXT, this::running);
+      case "restore_running/0" -> row(Type.TEXT, () -> cutName(Restoration::running));
+      case "restore_finished/0" -> row(Type.TEXT, () -> cutName(Restoration::finished));
       case "restore_begin/1" -> sealed(BackupCut.FORMAT, this::begin);
       case "restore_stamps/2" ->
           sealed(SavedStamps.FORMAT, saved -> saved.restore(node.ledger(), text(0)));
@@ -206,10 +207,10 @@ public final class Procedures {
     return SavedStamps.FORMAT.seal(SavedStamps.of(node.host(), node.ledger().state(), from, to));
   }
 
-  /** The name of the cut whose restore is under way, or an empty one. */
-  private Batch running() {
+  /** It is empty if there is no such cut. */
+  private Batch cutName(Function<Catalog, @Nullable String> which) {
     requireRestorer();
-    String name = Restoration.running(session.transaction().catchUp().catalog());
+    String name = which.apply(session.transaction().catchUp().catalog());
     return oneValue(Strings.nullToEmpty(name).getBytes(StandardCharsets.UTF_8));
   }
 
