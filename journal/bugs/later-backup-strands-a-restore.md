@@ -9,6 +9,9 @@
 **Fix.** A run keeps the cut that it replaces, as `cut-NAME`. A restore asks the cluster which cut it has begun, and ends that one.
 Going on to the later cut was rejected: tables may have been renamed, changed or dropped since.
 
+**Running it once more** exits with 1, as the tester of the operator's fixes (a model) saw. That stays: the same command on a standby may be meant to fetch the later runs, and must not seem to have done so.
+The error said that the cluster had tables. It now says that an earlier run is restored, and gives its watermark.
+
 **Cost.** One more file for each run, with the catalog and the latest times. A run by the command of 0.6.0 keeps none.
 
 **Test.** `StandbyRestoreTest.anInterruptedRestoreEndsItsOwnBackupAfterLaterOnes`.
