@@ -14,3 +14,7 @@ Unlike a load, they do not look at skipped fields or left-out rows.
 **Tests.** `HttpTest.refusesAPointBetweenSemicolons…` and `SemicolonMessagesTest`.
 
 **A gap in the fix.** The tester of the operator's fixes (a model) showed that a rejected message, `total;31.12`, settled the mark for later ones. Now only input that was read to its end does. `SemicolonMessagesTest` failed before.
+
+**A second gap,** a lead of the same tester. `001.000` passed for a number that can only have a decimal point, since no first group of thousands could begin with a zero. It was stored as 1, and a later `250.000` as 250, by `winnow load` too. `001,000` showed a comma in the same way.
+Now zeros may pad that group, and only a lone one, as in `0.250`, shows the mark. A file whose numbers are all padded, below 1,000 and with three decimals can now need the option.
+`zerosInFrontShowNoDecimalMark`, in `SemicolonMessagesTest` and `PartialLoadsTest`, failed before.

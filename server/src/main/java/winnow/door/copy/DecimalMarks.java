@@ -10,7 +10,8 @@ public final class DecimalMarks {
   private DecimalMarks() {}
 
   private static Pattern written(String separator, String mark) {
-    String groups = "[1-9]\\d{0,2}(?:[" + separator + " '\\u00a0\\u202f\\u2019]\\d{3})+";
+    // Zeros may pad the first group, as in 001.000, but a lone one begins a fraction.
+    String groups = "(?!0\\D)0*\\d{1,3}(?:[" + separator + " '\\u00a0\\u202f\\u2019]\\d{3})+";
     return Pattern.compile("([-+\\u2212]?)(" + groups + "|\\d*)(?:" + mark + "(\\d*))?");
   }
 

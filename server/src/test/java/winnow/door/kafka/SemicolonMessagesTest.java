@@ -39,6 +39,13 @@ class SemicolonMessagesTest {
     assertThat(count(subscribed(Map.of("map", map, "decimal_mark", ".")), "1;250.000")).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"001.000", "-01.000", "0001.000", "000.250"})
+  void zerosInFrontShowNoDecimalMark(String padded) {
+    assertThatThrownBy(() -> count(subscribed(Map.of()), "1;" + padded + "\n2;250.000"))
+        .hasMessageContaining("thousands separator");
+  }
+
   private static MessageRows subscribed(Map<String, String> more) {
     Map<String, String> options = new HashMap<>(more);
     options.putAll(Map.of("format", "csv", "delimiter", ";", "round", "false", "strict", "true"));

@@ -102,6 +102,20 @@ class PartialLoadsTest {
   }
 
   @Test
+  void zerosInFrontShowNoDecimalMark() throws Exception {
+    for (String amounts : List.of("A1;001.000\nA2;250.000", "A1;001,000\nA2;250,000")) {
+      Path file = write("padded", "id;amount\n" + amounts);
+      assertThatThrownBy(() -> DryRuns.rows(TRADES, "", file))
+          .hasMessageContaining("thousands separator");
+      assertThat(
+              DryRuns.rows(TRADES, "--decimal-mark " + (amounts.contains(".") ? "," : "."), file))
+          .containsExactly("A1|001000", "A2|250000");
+    }
+    assertThat(DryRuns.rows(TRADES, "", write("small", "id;amount\nA1;0.250\nA2;250.000")))
+        .containsExactly("A1|0.250", "A2|250.000");
+  }
+
+  @Test
   void decimalCommasInAnotherFileForbidAssumingAPoint() throws Exception {
     List<Path> files =
         List.of(write("a", "id\tamount\nA1\t99,75"), write("b", "id\tamount\nA2\t250.000"));
