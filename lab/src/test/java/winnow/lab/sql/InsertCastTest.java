@@ -255,6 +255,53 @@ class InsertCastTest {
         .containsExactlyInAnyOrder("2026-06-01 10:00:00.123456", "infinity");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      timestamptz | timestamp '2026-11-01 @:30' AT TIME ZONE 'America/Chicago' | 1
+      timestamptz | timezone(z, timestamp '2026-03-29 @:30')                   | 1
+      timestamp   | timestamptz '2026-10-25 @:30Z' AT TIME ZONE z              | 0
+      timestamptz | make_timestamptz(2026, 11, 1, @, 30, 0)                    | 1
+      timestamptz | make_timestamptz(2026, 10, 25, @, 30, 0, z)                | 1
+      timestamptz | to_timestamp('08.03.2026 @.30', 'DD.MM.YYYY HH24.MI')      | 2
+      """)
+  void aConversionOfZonesMergesNoKeysAtAChangeOfClocks(String type, String key, int hour)
+      throws SQLException {
+    execute(
+        db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k " + type + " PRIMARY KEY, v " + type + ")");
+    String select = "SELECT %s, %s FROM (VALUES ('Europe/London'), ('Europe/Lisbon')) x (z)";
+    String doubtful = key.replace("@", "0" + hour);
+    String plain = key.replace("@", "12");
+
+    refused("22000", db, "INSERT INTO t " + select.formatted(doubtful, plain));
+
+    for (String meant : List.of(plain, "(" + doubtful + ")::" + type + "(6)")) {
+      execute(db, "INSERT INTO t " + select.formatted(meant, doubtful));
+      assertThat(rows(db, "TABLE t")).containsAll(rows(db, select.formatted(meant, doubtful)));
+    }
+  }
+
+  @Test
+  void aConversionThatIsSureOrKeepsOnlyTheDayIsTakenAtAChangeOfClocks() throws SQLException {
+    execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k text PRIMARY KEY)");
+    for (String key :
+        List.of(
+            "timestamp '2026-11-01 01:30' AT TIME ZONE 'EDT'",
+            "timestamp 'infinity' AT TIME ZONE 'America/Chicago'",
+            "timestamptz '-infinity' AT TIME ZONE 'America/Chicago'",
+            "make_timestamptz(2026, 11, 1, 1, 31, 0, '-04')",
+            "to_timestamp('2026-11-01 01:32 -04', 'YYYY-MM-DD HH24:MI TZH')",
+            "(timestamptz '2026-10-25 00:30Z' AT TIME ZONE 'Europe/London')::date",
+            "date_trunc('hour', timestamptz '2026-10-25 00:30Z' AT TIME ZONE 'Europe/London')")) {
+      String select = "SELECT (" + key + ")::text";
+      execute(db, "INSERT INTO t " + select);
+      assertThat(rows(db, "TABLE t")).containsAll(rows(db, select));
+    }
+  }
+
   @Test
   void anArrayParametersTimesAreReadExactlyForAKey() throws SQLException {
     execute(db, "DROP TABLE IF EXISTS t; CREATE TABLE t (k timestamptz PRIMARY KEY)");

@@ -196,10 +196,7 @@ final class TimeReader extends LongReader {
       return localMicros;
     }
     if (exact && !Times.occursOnce(localMicros, where)) {
-      throw new WinnowException(
-          ValueErrors.LOSES_PART,
-          "this time in a key is ambiguous: the clocks of " + where + " show it twice or never",
-          "Give its offset, as in 2026-10-25 01:30:00+01.");
+      throw ValueErrors.ambiguousKey(where);
     }
     return Times.toUtc(localMicros, where);
   }

@@ -1,5 +1,6 @@
 package winnow.base.value;
 
+import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
@@ -55,6 +56,13 @@ public final class ValueErrors {
         LOSES_PART,
         "a key column of type " + column + " would lose " + part,
         "Different keys could become one. Send what the column holds exactly, or use a type that keeps all of it.");
+  }
+
+  public static WinnowException ambiguousKey(ZoneId zone) {
+    return new WinnowException(
+        LOSES_PART,
+        "this time in a key is ambiguous: the clocks of " + zone + " show it twice or never",
+        "Give its offset, as in 2026-10-25 01:30:00+01.");
   }
 
   static WinnowException notFinite() {

@@ -20,6 +20,7 @@ import winnow.query.exec.aggregate.Aggregates;
 import winnow.query.exec.function.ArrayCasts;
 import winnow.query.exec.function.Coercions;
 import winnow.query.exec.function.ExactSeconds;
+import winnow.query.exec.function.ExactZones;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
@@ -228,7 +229,7 @@ final class ExactKeys {
     } else if (function.equals("+") && call.arguments().stream().anyMatch(ExactKeys::isEpoch)) {
       arguments.replaceAll(this::exactSinceEpoch);
     }
-    return new Expr.Call(function, List.copyOf(arguments), call.type());
+    return new Expr.Call(ExactZones.twin(function, arguments), List.copyOf(arguments), call.type());
   }
 
   private static boolean isEpoch(Expr time) {

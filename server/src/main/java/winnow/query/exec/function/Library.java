@@ -49,6 +49,7 @@ public final class Library {
     TimeFunctions.define(immutable);
     TimeFields.define(immutable);
     ExactSeconds.define(immutable);
+    ExactZones.define(immutable);
     TimePictures.define(immutable);
     NumberPictures.define(immutable);
     KeyShares.define(immutable);

@@ -111,7 +111,7 @@ final class TimeFunctions {
   }
 
   /** Unlike the session's zone, CET here is the abbreviation, which has no summer time. */
-  private static ZoneId zone(String name) {
+  static ZoneId zone(String name) {
     ZoneId fixed = Times.abbreviation(name.toLowerCase(Locale.ROOT));
     ZoneId zone = fixed != null ? fixed : Times.zone(name);
     if (zone == null) {
@@ -121,7 +121,7 @@ final class TimeFunctions {
   }
 
   /** As in a timestamp's text, and unlike in a zone's name, "+05:30" lies east of Greenwich. */
-  private static ZoneId offsetOrZone(String name) {
+  static ZoneId offsetOrZone(String name) {
     Matcher offset = OFFSET.matcher(name);
     if (!offset.matches()) {
       if (!name.isEmpty() && Character.isDigit(name.charAt(0))) {
@@ -321,7 +321,7 @@ final class TimeFunctions {
     return TimeArithmetic.add(whole, new Interval(0, 0, (long) micros));
   }
 
-  private static long timestamp(Row row) {
+  static long timestamp(Row row) {
     double seconds = row.real(5);
     long time = (row.word(3) * 60 + row.word(4)) * 60 * SECOND + (long) Math.rint(seconds * SECOND);
     if (row.word(3) < 0

@@ -88,11 +88,14 @@ final class TimeParts {
 
   /** The instant, in this zone unless the text had an offset. */
   long instant(ZoneId zone) {
-    long local = TimeArithmetic.midnight(day()) + timeOfDay();
-    return TimeFunctions.round(Times.toUtc(local, offsetOr(zone)), fractionDigits);
+    return TimeFunctions.round(Times.toUtc(local(), offsetOr(zone)), fractionDigits);
   }
 
-  private ZoneId offsetOr(ZoneId zone) {
+  long local() {
+    return TimeArithmetic.midnight(day()) + timeOfDay();
+  }
+
+  ZoneId offsetOr(ZoneId zone) {
     if (!values.containsKey(Slot.TZH) && !values.containsKey(Slot.TZM)) {
       return zone;
     }

@@ -70,7 +70,7 @@ final class TimePictures {
         (items, row) -> PictureReader.read(items, row.text(0)).instant(row.context().zone()));
   }
 
-  private static void define(
+  static void define(
       Library library, String signature, BiFunction<List<Item>, Row, @Nullable Object> function) {
     library.factory(
         signature,
