@@ -1,11 +1,17 @@
-# Open: Parquet's and Avro's times of day become different texts
+# Parquet's and Avro's times of day became different texts
 
 **Found by** the tester of the ways in (a model).
 
-**How it shows.** There is no type for a time of day, so one goes into a text column. From Parquet, 14:30:00 becomes `14:30`, and half a second `.500`. From Avro they become `14:30:00` and `.5`. A trade with such a key that is sent in both formats counts twice.
+**How it showed.** There is no type for a time of day, so one goes into a text column. From Parquet, 14:30:00 became `14:30`, and half a second `.500`. From Avro they become `14:30:00` and `.5`. A trade with such a key that was sent in both formats counted twice.
 
-**Cause.** `ParquetColumn` uses `LocalTime.toString`, and `WholeType` the ISO formatter.
+**Cause.** `ParquetColumn` used `LocalTime.toString`, and `WholeType` the ISO formatter.
 
-**Why it stays.** The fix is one line, and worse than the bug. Tables have keys in each spelling, so after it a plain resend of the same file would count twice. A loader cannot tell a table that 0.6.0 filled from Parquet from one that it filled from Avro.
+**Fix.** A load refuses such a Parquet column for a key, before it stores anything, until `--time-of-day` says which spelling the table has. `full` is Avro's, from the same code. `short` is the old one.
 
-**Test.** `KeySpellingsTest.parquetsTimeOfDay…`, as a known bug.
+**Not chosen.** To change the spelling unasked would make a plain resend of an old file count twice. To ask the table which spelling it has would need a right to read it and a scan of all its keys, and two first loads could race.
+
+**Cost.** Each such load needs the option. Outside a key the old spelling stays the default.
+
+**Still open.** Keys that are stored as `14:30` stay so, and do not exclude Avro's `14:30:00`. Take two tables: 0.6.0 filled one from Parquet, and the other from CSV in which `14:30` and `14:30:00` are different ids. They hold the same bytes, and the next row `14:30:00` must lose in one and win in the other.
+
+**Tests.** `KeySpellingsTest.parquetsTimeOfDay…`, and `anOldKeyFromParquet…` as a known bug.

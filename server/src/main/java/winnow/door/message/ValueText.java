@@ -3,6 +3,8 @@ package winnow.door.message;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
@@ -89,5 +91,10 @@ public final class ValueText {
   private static void part(char before, long value, int digits, ByteSink out) {
     out.put(before);
     out.putDecimal(value, digits);
+  }
+
+  /** Always with seconds, and with no more of their decimals than it needs. */
+  public static String timeOfDay(LocalTime time) {
+    return DateTimeFormatter.ISO_LOCAL_TIME.format(time);
   }
 }

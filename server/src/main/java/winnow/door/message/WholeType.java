@@ -1,7 +1,6 @@
 package winnow.door.message;
 
 import java.time.LocalTime;
-import java.time.format.DateTimeFormatter;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import winnow.door.message.FieldValues.Held;
@@ -46,7 +45,7 @@ interface WholeType {
       if (nanos < 0 || nanos > LocalTime.MAX.toNanoOfDay()) {
         throw FieldValues.invalid(field.path + " is no time of day");
       }
-      into.putText(field, DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofNanoOfDay(nanos)));
+      into.putText(field, ValueText.timeOfDay(LocalTime.ofNanoOfDay(nanos)));
     };
   }
 }

@@ -11,6 +11,7 @@ import dev.hardwood.schema.SchemaNode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -41,10 +42,12 @@ final class ParquetColumn {
 
   private final int place;
   private final LegacyCalendar calendar;
+  private final boolean fullTimes;
   private final boolean isBytes;
   private final Printer printer;
 
-  ParquetColumn(ColumnSchema schema, SchemaNode root, LegacyCalendar calendar) {
+  ParquetColumn(ColumnSchema schema, SchemaNode root, LegacyCalendar calendar, boolean fullTimes) {
+    this.fullTimes = fullTimes;
     this.schema = schema;
     this.calendar = calendar;
     List<Integer> places = new ArrayList<>();
@@ -77,6 +80,10 @@ final class ParquetColumn {
 
   String name() {
     return String.join(".", path());
+  }
+
+  boolean isTimeOfDay() {
+    return schema.logicalType() instanceof LogicalType.TimeType;
   }
 
   private static Type typeOf(ColumnSchema column) {
@@ -143,6 +150,7 @@ final class ParquetColumn {
       case LocalDate day -> ValueText.date(calendar.date(day).toEpochDay(), out);
       case LocalDateTime time -> writeTime(time, false, out);
       case Instant time -> writeTime(calendar.time(time, legacyTime), true, out);
+      case LocalTime time when fullTimes -> out.putText(ValueText.timeOfDay(time));
       case PqInterval(long months, long days, long millis) ->
           out.putText(months + " months " + days + " days " + millis + " milliseconds");
       case Object plain -> out.putText(plain.toString());

@@ -87,6 +87,9 @@ final class ParquetRecords implements Records {
               ? FieldNode.root(mapping, List.copyOf(mapping.columns().keySet())::indexOf)
               : FieldNode.root(mapping, table);
       this.columns = readableColumns(reading, root);
+      if (table != null && reading.timeOfDay == null) {
+        refuseTimesOfDayIn(table.key(), root);
+      }
       if (reader.getFileMetaData().rowGroups().stream()
           .flatMap(group -> group.columns().stream())
           .anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.BROTLI)) {
@@ -120,6 +123,19 @@ final class ParquetRecords implements Records {
     }
   }
 
+  /** Tables have such keys in both spellings, and a resend in the other one would count twice. */
+  private void refuseTimesOfDayIn(List<Integer> key, FieldNode root) {
+    for (ParquetColumn column : columns) {
+      if (column.isTimeOfDay() && root.at(column.path()).slots().stream().anyMatch(key::contains)) {
+        throw Problems.of(
+            "its column \""
+                + column.name()
+                + "\" is a time of day, which a key could spell 14:30:00 or 14:30",
+            "Say --time-of-day short if the table has such keys from Parquet and 0.6.0 or earlier. Otherwise say --time-of-day full, which agrees with Avro and Kafka.");
+      }
+    }
+  }
+
   /** The flat ones, and those in the groups that a map looks into. */
   private List<ParquetColumn> readableColumns(Reading reading, FieldNode root) {
     LegacyCalendar calendar =
@@ -141,7 +157,12 @@ final class ParquetRecords implements Records {
         field = field.child(name);
       }
       if (depth == path.size() && column.maxRepetitionLevel() == 0) {
-        readable.add(new ParquetColumn(column, reader.getFileSchema().getRootNode(), calendar));
+        readable.add(
+            new ParquetColumn(
+                column,
+                reader.getFileSchema().getRootNode(),
+                calendar,
+                reading.timeOfDay == Reading.TimeOfDay.FULL));
       } else if (!reading.skipsUnknownFields() || field.isWanted()) {
         throw Problems.of(
             "its column \"" + String.join(".", path.subList(0, depth)) + "\" is nested or repeated",

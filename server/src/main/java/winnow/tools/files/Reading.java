@@ -43,6 +43,12 @@ public final class Reading {
     MDY
   }
 
+  /** How Parquet's time of day becomes text: 14:30:00 as from Avro, or 14:30 as up to 0.6.0. */
+  public enum TimeOfDay {
+    FULL,
+    SHORT
+  }
+
   @Option(
       names = "--format",
       description = "csv (also TSV), jsonl, parquet, avro, protobuf or fix. Default: by content.")
@@ -149,6 +155,12 @@ public final class Reading {
       paramLabel = "ZONE",
       description = "Of times that name none, in a timestamptz column. Default: UTC.")
   ZoneId zone = ZoneOffset.UTC.normalized();
+
+  @Option(
+      names = "--time-of-day",
+      paramLabel = "full|short",
+      description = "Writes Parquet's as 14:30:00, like Avro's, or as 14:30. A key needs it.")
+  @Nullable TimeOfDay timeOfDay;
 
   @Option(
       names = "--skip-footer",

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.Resources;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalTime;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
 import winnow.base.row.Type;
+import winnow.door.message.ValueText;
 
 /** What a load sends for values that have more than one spelling. */
 class KeySpellingsTest {
@@ -39,14 +41,36 @@ class KeySpellingsTest {
     }
   }
 
-  /** pyarrow wrote the file, with a column of {@code time64}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--map at=at", "--map venue=at,at=at", "--where at=14:30"})
+  void parquetsTimeOfDayIsRefusedInAKeyUntilItsSpellingIsStated(String options) {
+    assertThatThrownBy(() -> timesOfDay(options, "at", "venue"))
+        .hasMessageContaining("14:30:00 or 14:30");
+  }
+
   @Test
   void parquetsTimeOfDayIsSpelledAsAvrosIs() throws Exception {
+    assertThat(timesOfDay("--time-of-day full", "at", "venue").getFirst())
+        .isEqualTo("XLON|14:30:00");
+  }
+
+  @Test
+  void parquetsTimeOfDayKeepsItsOldSpellingIfAskedAndOutsideTheKey() throws Exception {
+    assertThat(timesOfDay("--time-of-day short", "at", "venue").getFirst()).isEqualTo("XLON|14:30");
+    assertThat(timesOfDay("", "venue", "at").getFirst()).isEqualTo("XLON|14:30");
+  }
+
+  @Test
+  void anOldKeyFromParquetExcludesItsResendAsAvro() throws Exception {
+    String stored = timesOfDay("--time-of-day short", "at", "venue").getFirst();
+    String ofAvro = ValueText.timeOfDay(LocalTime.of(14, 30));
+
+    KnownBug.shows("14:30:00", () -> assertThat(stored).isEqualTo("XLON|" + ofAvro));
+  }
+
+  /** pyarrow wrote the file, with a column of {@code time64}. The first column is the key. */
+  private List<String> timesOfDay(String options, String... columns) throws Exception {
     Path file = Path.of(Resources.getResource(getClass(), "times-of-day.parquet").toURI());
-
-    List<String> rows = DryRuns.rows(SmallFiles.named(Type.TEXT, "at", "venue"), "", file);
-
-    assertThat(rows.getLast()).contains("14:30:01");
-    KnownBug.shows("14:30:00", () -> assertThat(rows.getFirst()).contains("14:30:00"));
+    return DryRuns.rows(SmallFiles.named(Type.TEXT, columns), options, file);
   }
 }
