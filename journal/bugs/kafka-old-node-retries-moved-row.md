@@ -10,6 +10,9 @@
 
 **Not chosen.** 0.6.0 passes over a row whose error says that the message is too large. With that wording, its retry would end without having tried the message.
 
+Nor does it help to move the row only if the map has no `$time`, or once every node runs the new release: the map can be altered, and the way back is open until finalizing.
+To spoil `raw`, so that 0.6.0's retry records an error, would lose the message's bytes for anyone who goes back.
+
 **Cost, and still open.** Until then a bad message of a closed period stops its subscription, as in 0.6.0. It goes on after finalizing.
 
 **Test.** `OldSubscriptionsTest.noRejectedMessageGetsATimeThat060WouldTakeForItsOwn`, which also shows the wait as a known bug.

@@ -14,8 +14,13 @@
 Otherwise, rows from its last revision on are its own, and the next ALTER keeps that number. An earlier row below its start is not stored: it gets an error in `NAME_retried` that names the remedy.
 If it has never retried, all earlier outcomes are another's. `OldSubscriptionsTest.aRetryTakesNoMessage…` and `aRetryTakesWhatAnEarlier…` show it.
 
-**What their rows cannot tell.** An earlier row at or past the start counts as its own, although it could be of a deleted topic of the same name. If both subscriptions retried under 0.6.0, what either took counts as taken.
+**What their rows cannot tell.** An earlier row at or past the start counts as its own, although it could be of a deleted topic of the same name.
 
 **Failed attempt.** Leaving out the offsets below its start [passed over its own messages](kafka-retry-skips-own-message-after-rewind.md).
 
-**Open.** `OldSubscriptionsTest.aSecondRetryTakes…` shows the case in which both retried. After a remade topic, an own row can also lie below the first start, and then gets that error. The tester of the feed fixes (a model) showed both.
+**If both retried under 0.6.0,** the later one passed over what the earlier one had taken, as the tester of the feed fixes (a model) showed. A table can be neither dropped nor renamed while it is fed, so outcomes from before it got its name are another's. They no longer count.
+`OldSubscriptionsTest.aSecondRetryTakes…` failed before.
+
+**Open.** If the later one's table is older than the earlier one's retry, that outcome still counts: `OldSubscriptionsTest.aSecondRetryFills…`. It could as well be the subscription's own, from before an ALTER. 0.6.0 keeps only the last revision and the last request, and forgets a dropped group's.
+To try such a message again would store it twice if the map of its key has changed since.
+After a remade topic, an own row can also lie below the first start, and then gets that error.

@@ -139,21 +139,33 @@ class OldSubscriptionsTest {
   void aSecondRetryTakesWhatAnEarlierSubscriptionTookToo(@TempDir Path dir) throws Exception {
     try (EmbeddedNode node = EmbeddedNode.start(dir);
         Connection db = node.connect(0)) {
-      broker.createTopic("redone", 1);
-      send("redone", "{\"id\":1,\"fee\":1}");
-      subscribe(db, "redone", "consumers 1");
-      await(() -> number(db, "SELECT count(*) FROM redone_rejected"), 1L);
-      retry(db, "redone");
-      execute(db, "DROP SUBSCRIPTION redone; DROP TABLE redone");
+      dropOneThatRetried(db, "redone");
+      execute(db, "DROP TABLE redone");
       subscribe(db, "redone", "enabled false");
-      Subscription made = Subscription.all(node.ledger().state().catalog()).getFirst();
-      // As 0.6.0 stored it after a retry.
-      node.ledger().propose(made.with("first_seq", null).with("retry", "1").storeOptions()).get();
 
-      retry(db, "redone");
-
-      List<String> taken = rows(db, "SELECT id FROM redone");
+      for (int round = 0; round < 2; round++) {
+        retryAfter060(node, db, "redone");
+        assertThat(rows(db, "SELECT id FROM raw.redone")).containsExactly("1");
+      }
       execute(db, "DROP SUBSCRIPTION redone");
+    }
+  }
+
+  @Test
+  void aSecondRetryFillsAnotherTableThatIsOlderThanTheFirst(@TempDir Path dir) throws Exception {
+    try (EmbeddedNode node = EmbeddedNode.start(dir);
+        Connection db = node.connect(0)) {
+      execute(db, "CREATE TABLE older (id int PRIMARY KEY)");
+      dropOneThatRetried(db, "moved");
+      execute(
+          db,
+          "CREATE SUBSCRIPTION moved CONNECTION '%s' TOPIC 'moved' INTO older WITH (enabled false)"
+              .formatted(broker.plain));
+
+      retryAfter060(node, db, "moved");
+
+      List<String> taken = rows(db, "SELECT id FROM older");
+      execute(db, "DROP SUBSCRIPTION moved");
       KnownBug.shows(
           "retried rows", () -> assertThat(taken).as("retried rows").containsExactly("1"));
     }
@@ -312,6 +324,26 @@ class OldSubscriptionsTest {
     await(() -> number(db, "SELECT count(*) FROM " + name + "_rejected"), 1L);
     execute(db, "DROP SUBSCRIPTION %1$s; DROP TABLE %1$s".formatted(name));
     subscribe(db, name, "start_offset 1, consumers 1");
+  }
+
+  private static void dropOneThatRetried(Connection db, String name) throws Exception {
+    broker.createTopic(name, 1);
+    send(name, "{\"id\":1,\"fee\":1}");
+    subscribe(db, name, "consumers 1");
+    await(() -> number(db, "SELECT count(*) FROM " + name + "_rejected"), 1L);
+    retry(db, name);
+    execute(db, "DROP SUBSCRIPTION " + name);
+  }
+
+  /** Retries the node's only subscription, once that is as 0.6.0 stored it after a retry. */
+  private static void retryAfter060(EmbeddedNode node, Connection db, String name)
+      throws Exception {
+    Subscription old = Subscription.all(node.ledger().state().catalog()).getFirst();
+    for (String bound : List.of("first_seq", "own_seq", "first_retried_seq")) {
+      old = old.with(bound, null);
+    }
+    node.ledger().propose(old.with("retry", "1").storeOptions()).get();
+    retry(db, name);
   }
 
   private static void retry(Connection db, String name) throws Exception {

@@ -9,6 +9,7 @@ import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
+import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.Revision;
 import winnow.cluster.ledger.catalog.StoredSubscription;
 
@@ -50,11 +51,15 @@ public final class RejectionTables {
       return subscription;
     }
     Revision last = revision(edit.catalog(), subscription);
-    String seq =
-        String.valueOf(last.equals(Revision.NONE) ? edit.state().order().numbered() : last.since());
+    long seq = last.equals(Revision.NONE) ? edit.state().order().numbered() : last.since();
+    // A table keeps its name while it is fed, so no own retry came before it got that.
+    long retriedSeq =
+        subscription.retryMicros() == 0
+            ? seq
+            : PastNames.namedSince(edit.state().catalog(), subscription.table());
     return subscription
-        .with(OWN_SEQ, seq)
-        .with(FIRST_RETRIED_SEQ, subscription.retryMicros() == 0 ? seq : null);
+        .with(OWN_SEQ, String.valueOf(seq))
+        .with(FIRST_RETRIED_SEQ, String.valueOf(retriedSeq));
   }
 
   /** Ids are indexes in the ledger, but those of subscriptions from before 0.6.0 are negative. */
