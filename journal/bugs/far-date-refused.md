@@ -10,4 +10,4 @@
 
 **Tests.** `FarDatesTest`, against PostgreSQL, and `SqlPromisesTest.aTimestampIsSought…`. The first fix had missed the elements of `= ANY`.
 
-**Open.** The tester of the operator's fixes (a model) showed that a computed array is still cast. No fix was tried. `SqlPromisesTest.aTimestampIsSoughtInAComputedArray…` is expected to fail.
+**A second gap.** The tester of the operator's fixes (a model) showed that a computed array was still cast. `ArraySearch` now treats its elements in the same way. `SqlPromisesTest.aTimestampIsSoughtInAComputedArray…` and `FarDatesTest` failed before.

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -59,11 +58,11 @@ class SqlPromisesTest {
   }
 
   @Test
-  void aTimestampIsSoughtInAComputedArrayWithAFarDate() {
+  void aTimestampIsSoughtInAComputedArrayWithAFarDate() throws SQLException {
     String query =
         "SELECT timestamp '2026-01-01' = ANY (array_agg(d)) FROM (VALUES (date '5000000-01-01'), ('2026-01-01')) z (d)";
 
-    KnownBug.shows("out of range", () -> assertThat(rows(db, query)).containsExactly("t"));
+    assertThat(rows(db, query)).containsExactly("t");
   }
 
   @Test

@@ -37,6 +37,10 @@ class FarDatesTest {
       SELECT k FROM times WHERE z = ANY ('{5000000-01-01,300000-01-01,2026-01-01}'::date[])
       SELECT k, d::text, t = ANY (ARRAY[d, '300000-01-01']) FROM times, days
       SELECT k FROM times WHERE t::date::timestamp = ANY ('{5000000-01-01,2026-01-01}'::date[])
+      SELECT k, t = ANY (a), z <> ALL (a), t::date = ANY (a) FROM times, (SELECT array_agg(d) a FROM days) x
+      SELECT k, z = ANY (a) FROM times, (SELECT array_agg(nullif(d, 'infinity')) a FROM days) x
+      SELECT d::text, d = ANY (a) FROM days, (SELECT array_agg(t) a FROM times WHERE k < 3) x
+      SELECT d::text, d = ANY (a) FROM days, (SELECT array_agg(d) a FROM days WHERE d < '400000-01-01') x
       SELECT d::text FROM days WHERE d IN (timestamp '2026-01-01', timestamp 'infinity')
       SELECT a.d::text, b.d::text FROM days a, days b, times WHERE k = 1 AND a.d IN (b.d, t)
       """

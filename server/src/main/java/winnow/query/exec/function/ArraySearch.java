@@ -66,7 +66,9 @@ public final class ArraySearch implements Kernel {
       element = Casts.explicit(element, type);
     }
     keyType = types.getFirst();
-    cast = new Compiler(context).compile(Coercions.toType(element, keyType));
+    cast =
+        new Compiler(context)
+            .compile(FarDates.compared(element, Coercions.toType(element, keyType)));
     known = new Known(keyType);
   }
 
