@@ -147,18 +147,10 @@ public final class Export {
   }
 
   private static InputStream copying(InputStream source, OutputStream copy) {
-    return new InputStream() {
+    return new WatchedStream(source) {
       @Override
-      public int read() throws IOException {
-        byte[] one = readNBytes(1);
-        return one.length == 0 ? -1 : one[0] & 0xff;
-      }
-
-      @Override
-      public int read(byte[] into, int from, int length) throws IOException {
-        int count = source.read(into, from, length);
-        copy.write(into, from, Math.max(0, count));
-        return count;
+      void see(byte[] bytes, int from, int count) throws IOException {
+        copy.write(bytes, from, Math.max(0, count));
       }
     };
   }
