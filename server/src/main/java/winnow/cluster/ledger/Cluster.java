@@ -101,6 +101,15 @@ public record Cluster(
         < Math.max(tolerance(), active.size() / MEMBERS_PER_LAGGARD);
   }
 
+  /** Of the members that have told theirs, or the largest long if none has. */
+  public long smallestHeapBytes() {
+    return members.values().stream()
+        .filter(member -> member.phase() != Member.Phase.RETIRED && member.heapBytes() > 0)
+        .mapToLong(Member::heapBytes)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** F: how many nodes may be lost for good. */
   public int tolerance() {
     int minority = Math.max(0, (active().size() - 1) / 2);

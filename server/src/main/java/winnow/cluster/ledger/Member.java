@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskBroken whether its disk has long failed every write, and not for lack of space. Its
  *     copies are then made anew elsewhere.
  * @param lack what its disk has no room for, or null
+ * @param heapBytes 0 until it has said
  */
 public record Member(
     int id,
@@ -30,7 +31,8 @@ public record Member(
     @Nullable LagCause lagging,
     boolean restarting,
     boolean diskBroken,
-    @Nullable Lack lack) {
+    @Nullable Lack lack,
+    long heapBytes) {
   /** One that does not lag. */
   public Member(
       int id,
@@ -40,7 +42,7 @@ public record Member(
       boolean up,
       boolean writable,
       boolean voter) {
-    this(id, identity, place, phase, up, writable, voter, null, false, false, null);
+    this(id, identity, place, phase, up, writable, voter, null, false, false, null, 0);
   }
 
   /** Where a node is. Addresses are HOST:PORT, and the zone is empty if none was named. */
@@ -82,12 +84,34 @@ public record Member(
 
   Member at(Place changed) {
     return new Member(
-        id, identity, changed, phase, up, writable, voter, lagging, restarting, diskBroken, lack);
+        id,
+        identity,
+        changed,
+        phase,
+        up,
+        writable,
+        voter,
+        lagging,
+        restarting,
+        diskBroken,
+        lack,
+        heapBytes);
   }
 
   Member in(Phase changed) {
     return new Member(
-        id, identity, place, changed, up, writable, voter, lagging, restarting, diskBroken, lack);
+        id,
+        identity,
+        place,
+        changed,
+        up,
+        writable,
+        voter,
+        lagging,
+        restarting,
+        diskBroken,
+        lack,
+        heapBytes);
   }
 
   Member withUp(boolean changed) {
@@ -102,37 +126,120 @@ public record Member(
         lagging,
         restarting,
         diskBroken,
-        lack);
+        lack,
+        heapBytes);
   }
 
   Member withWritable(boolean changed) {
     return new Member(
-        id, identity, place, phase, up, changed, voter, lagging, restarting, diskBroken, lack);
+        id,
+        identity,
+        place,
+        phase,
+        up,
+        changed,
+        voter,
+        lagging,
+        restarting,
+        diskBroken,
+        lack,
+        heapBytes);
   }
 
   Member withVote(boolean changed) {
     return new Member(
-        id, identity, place, phase, up, writable, changed, lagging, restarting, diskBroken, lack);
+        id,
+        identity,
+        place,
+        phase,
+        up,
+        writable,
+        changed,
+        lagging,
+        restarting,
+        diskBroken,
+        lack,
+        heapBytes);
   }
 
   Member withLagging(@Nullable LagCause changed) {
     return new Member(
-        id, identity, place, phase, up, writable, voter, changed, restarting, diskBroken, lack);
+        id,
+        identity,
+        place,
+        phase,
+        up,
+        writable,
+        voter,
+        changed,
+        restarting,
+        diskBroken,
+        lack,
+        heapBytes);
   }
 
   Member withRestarting(boolean changed) {
     return new Member(
-        id, identity, place, phase, up, writable, voter, lagging, changed, diskBroken, lack);
+        id,
+        identity,
+        place,
+        phase,
+        up,
+        writable,
+        voter,
+        lagging,
+        changed,
+        diskBroken,
+        lack,
+        heapBytes);
   }
 
   Member withDiskBroken(boolean changed) {
     return new Member(
-        id, identity, place, phase, up, writable, voter, lagging, restarting, changed, lack);
+        id,
+        identity,
+        place,
+        phase,
+        up,
+        writable,
+        voter,
+        lagging,
+        restarting,
+        changed,
+        lack,
+        heapBytes);
   }
 
   Member withLack(@Nullable Lack changed) {
     return new Member(
-        id, identity, place, phase, up, writable, voter, lagging, restarting, diskBroken, changed);
+        id,
+        identity,
+        place,
+        phase,
+        up,
+        writable,
+        voter,
+        lagging,
+        restarting,
+        diskBroken,
+        changed,
+        heapBytes);
+  }
+
+  Member withHeap(long changed) {
+    return new Member(
+        id,
+        identity,
+        place,
+        phase,
+        up,
+        writable,
+        voter,
+        lagging,
+        restarting,
+        diskBroken,
+        lack,
+        changed);
   }
 
   public boolean hasRoomFor(Lack wanted) {

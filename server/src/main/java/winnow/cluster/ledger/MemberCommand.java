@@ -88,6 +88,13 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
+  record SetHeap(int member, long bytes) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return put(state, find(state, member).withHeap(bytes));
+    }
+  }
+
   /** Marks a member as lagging, or with no cause takes the mark away. */
   record SetLagging(int member, Member.@Nullable LagCause cause) implements MemberCommand {
     @Override

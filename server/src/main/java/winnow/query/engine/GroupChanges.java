@@ -73,7 +73,7 @@ final class GroupChanges {
   private static Batches superseded(long from, Query query, Fragment states) {
     long step =
         Math.clamp(
-            query.shared().workspace().memoryBytes() / POOL_BYTES_PER_NUMBER,
+            query.onSmallestNode(query.shared().workspace().memoryBytes()) / POOL_BYTES_PER_NUMBER,
             LEAST_AT_ONCE,
             MOST_AT_ONCE);
     Fragment former = states.inMode(Plan.Mode.UNCANCELLED);

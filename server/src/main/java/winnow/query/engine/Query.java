@@ -234,12 +234,29 @@ final class Query {
     return rows;
   }
 
+  /** What so much of this node's memory comes to on the smallest, since any may be a holder. */
+  long onSmallestNode(long ownBytes) {
+    return (long)
+        ((double) smallestHeapBytes()
+            / (double) shared.workspace().heapBytes()
+            * (double) ownBytes);
+  }
+
+  private long smallestHeapBytes() {
+    return Math.min(shared.workspace().heapBytes(), state().cluster().smallestHeapBytes());
+  }
+
   /** A bound plan needs no arguments. */
   Fragment fragment(Plan plan, List<List<Batch>> broadcast) {
-    if (PlanWeight.of(plan) > Vectors.MAX_COLUMN_BYTES) {
+    long weight = PlanWeight.of(plan);
+    // Nearly every plan fits any heap, and is spared the walk through the members.
+
+    if (weight > Vectors.maxColumnBytes(0)
+        && weight > Vectors.maxColumnBytes(smallestHeapBytes())) {
       throw new WinnowException(
           SqlState.LIMIT_EXCEEDED,
-          "the constants of a scan take more than %d MB".formatted(Vectors.MAX_COLUMN_BYTES >> 20));
+          "the constants of a scan take more than %d MB"
+              .formatted(Vectors.maxColumnBytes(smallestHeapBytes()) >> 20));
     }
     Batch none = Bindings.NONE.arguments();
     Map<String, String> settings =

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import winnow.base.row.Batch;
 import winnow.query.engine.SmallSideChoice.Guess;
 import winnow.query.exec.Execution;
+import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.HeldVectors;
 import winnow.query.exec.vector.Vectors;
@@ -195,17 +196,19 @@ final class SmallSideJoin {
     if (most == 0 || expected.rows() > 2.0 * (double) most) {
       return rows;
     }
+    Workspace workspace = query.shared().workspace();
     // A holder without room for the table would spill the whole side again for each of its steps.
     long rowBytes =
         BYTES_PER_ROW + TABLE_BYTES_PER_ROW + (long) (COPIES_PER_ROW * (double) rows.rowBytes());
-    long fitting = query.shared().workspace().roomForTables() / rowBytes;
+    long fitting = query.onSmallestNode(workspace.roomForTables()) / rowBytes;
     // It stays reserved while the query runs, so that few such tables are on the nodes at once.
     Reservation memory = query.execution().scratch().reserve();
     while (most > rows.rows() && !memory.tryResizeIfPlenty(most * BYTES_PER_ROW)) {
       most = most * 3 / 4;
     }
     if (most > rows.rows()) {
-      long room = Math.min(MOST_BYTES, query.shared().workspace().memoryBytes() / POOL_PER_SIDE);
+      long room =
+          Math.min(MOST_BYTES, query.onSmallestNode(workspace.memoryBytes()) / POOL_PER_SIDE);
       rows.pull(Math.min(most, fitting), Math.min(room, most * BYTES_PER_ROW));
       memory.tryResize(rows.isWhole() ? rows.rows() * BYTES_PER_ROW : 0);
     }

@@ -202,7 +202,8 @@ final class TopGroups {
     int maxBits =
         Math.clamp(
             LongMath.log2(
-                query.shared().workspace().memoryBytes() / POOL_PER_COUNTER, RoundingMode.FLOOR),
+                query.onSmallestNode(query.shared().workspace().memoryBytes()) / POOL_PER_COUNTER,
+                RoundingMode.FLOOR),
             FIRST_BITS + 1,
             MAX_BITS);
     int firstBits = Math.min(maxBits, firstBits(whole.scan()));

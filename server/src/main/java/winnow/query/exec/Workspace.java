@@ -28,6 +28,7 @@ public final class Workspace {
   /** What it takes to read a row of the largest size, which even the smallest node must. */
   private static final long LARGEST_ROW_BYTES = 40 << 20;
 
+  private final long heapBytes;
   private final long shareBytes;
   private final SpillFolder folder;
   private final QueryResources resources;
@@ -63,6 +64,7 @@ public final class Workspace {
       int cores,
       IntSupplier ownCores,
       LongSupplier clock) {
+    this.heapBytes = heapBytes;
     shareBytes = settings.getLong(Setting.EXEC_MEMORY_BYTES, HeapShare.QUERIES.of(heapBytes));
     MemoryPool pool =
         new MemoryPool(
@@ -84,6 +86,10 @@ public final class Workspace {
   /** See {@link SpillFolder#isFull}. */
   public boolean lacksRoomToSpill() {
     return folder.isFull();
+  }
+
+  public long heapBytes() {
+    return heapBytes;
   }
 
   public long memoryBytes() {

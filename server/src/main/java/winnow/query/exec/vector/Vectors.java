@@ -29,14 +29,17 @@ public final class Vectors {
   public static final int BATCH_BYTES = 2 << 20;
 
   /** A small heap allows less, since an expression may hold several such columns. */
-  public static final long MAX_COLUMN_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 8 << 20, 64 << 20);
+  public static final long MAX_COLUMN_BYTES = maxColumnBytes(Runtime.getRuntime().maxMemory());
 
   private static final int SHARED_ROWS = 1 << 16;
   private static final int[] ASCENDING = IntStream.range(0, SHARED_ROWS).toArray();
   private static final int[] ZEROS = new int[SHARED_ROWS];
 
   private Vectors() {}
+
+  public static long maxColumnBytes(long heapBytes) {
+    return Math.clamp(heapBytes / 24, 8 << 20, 64 << 20);
+  }
 
   /** 0, 1, 2 and so on, at least {@code count} of them. The array may be shared. */
   public static int[] ascending(int count) {
