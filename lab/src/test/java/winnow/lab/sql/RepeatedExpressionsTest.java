@@ -8,6 +8,7 @@ import static winnow.lab.sql.Refusal.refused;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,41 @@ class RepeatedExpressionsTest {
       })
   void aGroupingKeyReplacesNothingInsideASubqueryOrACall(String query) throws SQLException {
     assertSameAnswer(query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "qty IN (SELECT id FROM t WHERE id > 1)",
+        "qty NOT IN (SELECT nullif(id, 4) FROM t WHERE id > 1)",
+        "qty < ALL (SELECT id FROM t WHERE id > 1)",
+        "(qty, qty) IN (SELECT id, qty FROM t)",
+        "qty IN (VALUES (2), (3))",
+        "qty::text > ANY (string_to_array(qty - 1 || ',1', ','))",
+        "qty = ANY (ARRAY(SELECT id FROM t WHERE id > 1))",
+        "qty IN (SELECT u.qty FROM t u WHERE u.id > t.qty)",
+        "CASE WHEN qty IN (SELECT id FROM t WHERE id > 1) THEN true END",
+      })
+  void aTestOfASubquerysRowsIsOneValue(String test) throws SQLException {
+    for (String query :
+        List.of(
+            "SELECT qty, @, sum(amount), grouping(@) FROM t GROUP BY ROLLUP (qty, @)",
+            "SELECT qty, @, sum(amount) FROM t GROUP BY ROLLUP (qty, @)",
+            "SELECT @, sum(amount) FROM t GROUP BY @",
+            "SELECT @, count(*) FILTER (WHERE @) FROM t WHERE @ AND @ GROUP BY @ HAVING @",
+            "SELECT @, qty FROM t WHERE @ OR id = 1 GROUP BY qty HAVING @",
+            "SELECT id, @ FROM t WHERE NOT (@) ORDER BY @",
+            "SELECT DISTINCT @ FROM t ORDER BY @",
+            "SELECT DISTINCT ON (@) id FROM t ORDER BY @, id")) {
+      assertSameAnswer(query.replace("@", test));
+    }
+  }
+
+  @Test
+  void whatIsSoughtMayBeSpelledOtherwiseOrDiffer() throws SQLException {
+    assertSameAnswer(
+        "SELECT qty, t.qty IN (SELECT 2), qty + 1 IN (SELECT 2), qty > ANY (SELECT 2), sum(amount)"
+            + " FROM t GROUP BY ROLLUP (qty, qty IN (SELECT 2))");
   }
 
   @Test

@@ -47,7 +47,8 @@ final class Block {
   /** Each value of a function that returns rows. */
   record Each(Rel rows, Expr value) implements Wanted {}
 
-  private record Repeat(Term written, Names names, @Nullable List<Expr> arguments, Expr value) {}
+  private record Repeat(
+      Term written, List<?> use, Names names, @Nullable List<Expr> arguments, Expr value) {}
 
   private final BindingContext statement;
   private final int firstVariable;
@@ -143,13 +144,19 @@ final class Block {
   }
 
   /** A subquery that is written twice is one value, unless it has volatile calls. */
-  @SuppressWarnings("ReferenceEquality") // Equal terms may stand at two places of the text.
   Expr once(Term written, Scope scope, Supplier<Expr> binding) {
+    return once(written, List.of(), scope, binding);
+  }
+
+  /** The same for a value that also depends on {@code use}, such as what is sought in the rows. */
+  @SuppressWarnings("ReferenceEquality") // Equal terms may stand at two places of the text.
+  Expr once(Term written, List<?> use, Scope scope, Supplier<Expr> binding) {
     Expr alike = null;
     // Not hashed: a term that is not yet bound may share its parts into a huge tree.
     for (Repeat earlier : subqueries) {
       if (earlier.names() == scope.names()
           && earlier.arguments() == scope.arguments()
+          && earlier.use().equals(use)
           && earlier.written().equals(written)) {
         if (earlier.written() != written && draws.hasIdentity(earlier.value())) {
           alike = earlier.value();
@@ -171,7 +178,7 @@ final class Block {
       draws.noteAlike(value, alike == null ? value : draws.spelling(alike));
     }
     if (subqueries.size() < RelVariables.MAX_JOINS) {
-      subqueries.add(new Repeat(written, scope.names(), scope.arguments(), value));
+      subqueries.add(new Repeat(written, use, scope.names(), scope.arguments(), value));
     }
     return value;
   }

@@ -138,16 +138,13 @@ record ComparisonBinder(TermBinder terms) {
             ? new Term.Subquery(array.query())
             : quantified.right();
     if (right instanceof Term.Subquery subquery) {
-      Block block = terms.block();
-      Bound query = terms.subquery(subquery.query()).computed(block.statement().variables());
-      if (query.outputs().size() != left.size()) {
-        throw SqlErrors.syntax(
-            "subquery has too "
-                + (query.outputs().size() > left.size() ? "many" : "few")
-                + " columns");
-      }
-      Expr test = test(operator, negated, left, query.outputs());
-      return block.want(new Block.Any(query.rel(), test), Type.BOOL);
+      return terms
+          .block()
+          .once(
+              quantified.right(),
+              List.of(left, operator, negated),
+              terms.scope(),
+              () -> anyRow(left, operator, negated, subquery));
     }
     List<Term> written = ArrayTerms.elements(quantified.right());
     if (left.size() != 1) {
@@ -173,6 +170,19 @@ record ComparisonBinder(TermBinder terms) {
       throw Tokens.unsupported("a random value before ANY or ALL, other than = ANY of constants,");
     }
     return any;
+  }
+
+  private Expr anyRow(List<Expr> left, String operator, boolean negated, Term.Subquery subquery) {
+    Block block = terms.block();
+    Bound query = terms.subquery(subquery.query()).computed(block.statement().variables());
+    if (query.outputs().size() != left.size()) {
+      throw SqlErrors.syntax(
+          "subquery has too "
+              + (query.outputs().size() > left.size() ? "many" : "few")
+              + " columns");
+    }
+    Expr test = test(operator, negated, left, query.outputs());
+    return block.want(new Block.Any(query.rel(), test), Type.BOOL);
   }
 
   private Expr test(String operator, boolean negated, List<Expr> left, List<Expr> right) {
@@ -212,7 +222,13 @@ record ComparisonBinder(TermBinder terms) {
         Expr operand = Typing.isUntyped(sought) ? test.operands().getFirst() : sought;
         return Typing.equalsAnyOfArray(Typing.joinKey(operand, element, false).left(), text, casts);
       }
-      Expr any = terms.block().want(new Block.Any(elements.rel(), test), Type.BOOL);
+      Block block = terms.block();
+      Expr any =
+          block.once(
+              array,
+              List.of(sought, operator, negated, text),
+              terms.scope(),
+              () -> block.want(new Block.Any(elements.rel(), test), Type.BOOL));
       return Typing.caseOf(
           List.of(call("is not null", text)), List.of(any), new Expr.Untyped(null));
     }
