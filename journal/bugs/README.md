@@ -153,6 +153,8 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [`WorkerTest` let real threads into the simulator](shuffle-test-raced-the-simulator.md) | Mended | |
 | New | [Small spills filled a disk that had no room for them](small-spills-pass-the-limit.md) | Mended | |
 | New | [One join through a large node ended the smaller ones](large-node-overwhelms-small-holders.md) | Mended | |
+| New | [A whole restore wrote logs that a small disk could not expire](restored-logs-too-large.md) | Mended | |
+| New | [A subtotal of ROLLUP passed for a detail row](rollup-of-in-subquery-counts-twice.md) | Mended | |
 | New | [Spools could fill a disk](spools-eat-the-reserve.md) | Mended | |
 | New | [A stop was allowed while the other two sites could not reach each other](stop-allowed-across-a-cut-link.md) | Mended | |
 | New | [A stop was allowed that ended the writes of a node beyond a cut](stop-forgets-a-node-beyond-a-cut.md) | Mended | |

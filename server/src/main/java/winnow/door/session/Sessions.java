@@ -44,7 +44,7 @@ public final class Sessions {
   private final ClientMemory memory;
   private final Backends backends;
   private final DiskThreads spoolThreads;
-  private final DiskRoom spoolRoom;
+  private final DiskRoom diskRoom;
   private final ScheduledThreadPoolExecutor timers;
   private final Counter statements;
   private final PastCatalogs pastCatalogs = new PastCatalogs();
@@ -66,7 +66,7 @@ public final class Sessions {
             HeapShare.STATEMENTS.of(host));
     backends = new Backends(host, ledger);
     spoolThreads = new DiskThreads(host.disk(), "spool");
-    this.spoolRoom = DiskRoom.of(host.disk(), host.settings());
+    this.diskRoom = DiskRoom.of(host.disk(), host.settings());
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
     timers.setRemoveOnCancelPolicy(true);
@@ -123,7 +123,12 @@ public final class Sessions {
   }
 
   public Spool newSpool() {
-    return new Spool(host.disk(), spoolThreads, spoolRoom);
+    return new Spool(host.disk(), spoolThreads, diskRoom);
+  }
+
+  /** See {@link DiskRoom#mostLogBytes}. */
+  public long mostLogBytes() {
+    return diskRoom.mostLogBytes();
   }
 
   public Ledger ledger() {

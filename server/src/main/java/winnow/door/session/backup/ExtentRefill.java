@@ -22,7 +22,7 @@ import winnow.rows.store.LogBlock;
  */
 public final class ExtentRefill {
   private static final int MAX_ROWS = 1 << 20;
-  private static final long MAX_BYTES = 256 << 20;
+
   private static final int MAX_RUNS = 32_768;
   private static final long APPEND_MILLIS = 20_000;
 
@@ -57,13 +57,16 @@ public final class ExtentRefill {
             CatalogRefill.propose(ledger, new RestorationCommand.Within(backup, open)));
   }
 
-  /** Stores a part in as many extents as it needs, and returns how many rows that was. */
-  public static long store(Host host, Ledger ledger, String backup, Table table, PartRows part) {
+  /**
+   * Stores a part in extents of about {@code maxBytes} at most, and returns how many rows that was.
+   */
+  public static long store(
+      Host host, Ledger ledger, String backup, Table table, PartRows part, long maxBytes) {
     long stored = 0;
     for (Batch batch = part.next(); batch != null; ) {
       ExtentRefill extent = new ExtentRefill(host, ledger, backup, table);
       try {
-        for (; batch != null && !extent.isFull(); batch = part.next()) {
+        for (; batch != null && !extent.isFull(maxBytes); batch = part.next()) {
           extent.add(batch, part);
         }
         extent.place();
@@ -78,8 +81,8 @@ public final class ExtentRefill {
     return stored;
   }
 
-  private boolean isFull() {
-    return seqs.rows() >= MAX_ROWS || bytes >= MAX_BYTES || seqs.runs() >= MAX_RUNS;
+  private boolean isFull(long maxBytes) {
+    return seqs.rows() >= MAX_ROWS || bytes >= maxBytes || seqs.runs() >= MAX_RUNS;
   }
 
   private void add(Batch batch, PartRows part) {

@@ -250,7 +250,8 @@ public final class Procedures {
     WinnowException.await(
         node.ledger().await(Procedures::freezingKeepsUp, FREEZE_MILLIS).exceptionally(_ -> state));
     try (PartRows rows = new PartRows(source, target, node.memory(), next)) {
-      return ExtentRefill.store(node.host(), node.ledger(), backup, target.table(), rows);
+      return ExtentRefill.store(
+          node.host(), node.ledger(), backup, target.table(), rows, node.mostLogBytes());
     }
   }
 
