@@ -178,6 +178,9 @@ final class Conversation {
       reported = settings;
     }
     pipe.requireNotExpelled();
+    if (!in.hasInput()) {
+      session.transaction().noteNothingQueued();
+    }
     backend.idle();
     out.ready(session.status());
     pipe.setResting(session.status() == Session.Status.IDLE);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.Network;
 import winnow.base.value.ByteSink;
 import winnow.door.session.LoneNode;
 
@@ -114,6 +115,43 @@ class PipeliningTest {
     send(insert("u", 4));
     assertThat(read(1)).isEqualTo("CZ");
     assertThat(node.rows()).containsExactly("1", "4");
+  }
+
+  /** A real ledger takes 4 s to refuse each read. */
+  @Test
+  void queuedStatementsWaitOnlyOnceForAMajority() throws Exception {
+    node.cutOff = true;
+    node.leader = Network.NOBODY;
+    node.reads.set(0);
+
+    send("TABLE t", insert("t", 1), "CREATE TABLE v (k int PRIMARY KEY)", "TABLE u");
+    assertThat(read(4)).isEqualTo("E(57P03)Z".repeat(4));
+    assertThat(node.reads).hasValue(1);
+    assertThat(node.rows()).isEmpty();
+
+    node.cutOff = false;
+    send("SELECT watermark()");
+    assertThat(read(1)).isEqualTo("TDCZ");
+  }
+
+  @Test
+  void writesBehindOneThatWaitedForALeaderAreRefusedAtOnce() throws Exception {
+    assertThat(afterASlowWrite(Network.NOBODY)).isEqualTo("CZE(57P03)ZE(57P03)Z");
+    assertThat(node.rows()).containsExactly("1");
+  }
+
+  @Test
+  void writesBehindASlowOneGoOnUnderALeader() throws Exception {
+    assertThat(afterASlowWrite(1)).isEqualTo("CZCZCZ");
+  }
+
+  private String afterASlowWrite(int leader) throws Exception {
+    send(insert("t", 1), insert("u", 2), insert("t", 3));
+    awaitWrites(1);
+    Thread.sleep(2_100);
+    node.leader = leader;
+    answers.complete(null);
+    return read(3);
   }
 
   private static String insert(String table, int key) {

@@ -93,6 +93,8 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   /** Makes linearizable reads fail. */
   public volatile boolean cutOff;
 
+  public volatile int leader = 1;
+
   /** The number of writes after which all fail. */
   public volatile int writesAllowed = Integer.MAX_VALUE;
 
@@ -311,7 +313,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
 
   @Override
   public int leader() {
-    return 1;
+    return leader;
   }
 
   @Override

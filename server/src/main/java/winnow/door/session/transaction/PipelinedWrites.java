@@ -34,6 +34,7 @@ final class PipelinedWrites {
   private record Sent(CompletableFuture<Long> ended, long bytes) {}
 
   private final Sessions node;
+  private final KnownOutage outage;
   private final ArrayDeque<Sent> sent = new ArrayDeque<>();
   private CompletableFuture<?> givenUp = CompletableFuture.completedFuture(0L);
   private long table = NO_TABLE;
@@ -42,8 +43,9 @@ final class PipelinedWrites {
   private long bytes;
   private long acknowledged;
 
-  PipelinedWrites(Sessions node) {
+  PipelinedWrites(Sessions node, KnownOutage outage) {
     this.node = node;
+    this.outage = outage;
   }
 
   boolean isEmpty() {
@@ -74,8 +76,11 @@ final class PipelinedWrites {
               || !memory.tryResize(cost, pool.capacityBytes() / 2))) {
         awaitOldest();
       }
+      outage.refuseWhileItLasts();
+      long startMillis = node.host().nowMillis();
       CompletableFuture<Long> answer = write.start(whole);
-      CompletableFuture<Long> ended = answer.exceptionally(_ -> 0L);
+      CompletableFuture<Long> ended =
+          answer.exceptionally(_ -> 0L).whenComplete((_, _) -> outage.noteWriteSince(startMillis));
       var _ = ended.thenRun(memory::close);
       sent.add(new Sent(ended, cost));
       table = tableId;
@@ -100,6 +105,7 @@ final class PipelinedWrites {
   /** Waits until a write that is not pipelined can pass no earlier one. */
   void awaitTurn() {
     settle();
+    outage.refuseWhileItLasts();
     WinnowException.await(givenUp);
   }
 

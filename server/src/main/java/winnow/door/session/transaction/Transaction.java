@@ -36,6 +36,7 @@ public final class Transaction {
   private final Sessions node;
   private final Session session;
   private final List<Savepoint> savepoints = new ArrayList<>();
+  private final KnownOutage outage;
   private final PipelinedWrites pipelined;
   private final LastTarget lastTarget;
   private Changes changes;
@@ -72,7 +73,8 @@ public final class Transaction {
   public Transaction(Sessions node, Session session) {
     this.node = node;
     this.session = session;
-    pipelined = new PipelinedWrites(node);
+    outage = new KnownOutage(node);
+    pipelined = new PipelinedWrites(node, outage);
     lastTarget = new LastTarget(node);
     changes = new Changes(node);
   }
@@ -128,10 +130,24 @@ public final class Transaction {
 
   /** A linearizable read, which also brings this node's own state up to date. */
   public LedgerState catchUp() {
-    LedgerState state = node.lease().renew();
+    outage.refuseWhileItLasts();
+    LedgerState state;
+    try {
+      state = node.lease().renew();
+    } catch (WinnowException failure) {
+      if (failure.state().equals(SqlState.UNAVAILABLE)) {
+        outage.noteRefusal();
+      }
+      throw failure;
+    }
     Premise.require(session.premises(), state.catalog());
     caughtUp = true;
     return state;
+  }
+
+  /** Says that the client has no statement queued, so that its next gets a wait of its own. */
+  public void noteNothingQueued() {
+    outage.forget();
   }
 
   /** Sees to it that this node knows the tables and roles as of the transaction's start. */
