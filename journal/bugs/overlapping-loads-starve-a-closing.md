@@ -14,4 +14,8 @@
 
 **Test.** `OverlappingLoadsTest`, both cases seen failing.
 
-**Limit.** The tester of the feed fixes (a model) put a closing into a transaction with 900,000 rows of its own. With the test's slow rounds, the feeds' smaller loads got ahead of it after each pause, until its timeout. With the default settings it passed.
+**A gap in the fix.** The tester of the feed fixes (a model) put a closing into a transaction with 900,000 rows of its own. With the test's slow rounds it ran into its timeout.
+The pause ended as soon as no load was showing. Each try sends its rows anew, so the feeds' smaller loads were committed first.
+
+A transaction now holds the pause until it has ended. In case its node dies, the hold lapses once no load has been showing for 4 s plus twice the time of its last try.
+So large loads of all tables wait for one try longer. The property's value carries that time, and 0.6.0 ignores the property. `aClosingThatComesWithManyRowsEnds` was seen failing.

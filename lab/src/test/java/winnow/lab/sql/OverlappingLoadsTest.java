@@ -67,6 +67,20 @@ class OverlappingLoadsTest {
     assertThat(rows(db, "SELECT closed_before FROM sys.tables")).containsExactly("2026-01-01");
   }
 
+  /** Its rows take far longer to send than a feed's. */
+  @Test
+  void aClosingThatComesWithManyRowsEnds() throws SQLException {
+    execute(db, "CREATE TABLE w (id int PRIMARY KEY, note text)");
+    db.setAutoCommit(false);
+    execute(
+        db, "INSERT INTO w SELECT g, repeat(md5(g::text), 4) FROM generate_series(1, 900000) g");
+    execute(db, "ALTER TABLE t CLOSE day BEFORE '2026-01-01'");
+    db.commit();
+
+    assertThat(rows(db, "SELECT closed_before FROM sys.tables WHERE name = 't'"))
+        .containsExactly("2026-01-01");
+  }
+
   @Test
   void closeAfterGoesOn() throws SQLException {
     long id = node.ledger().state().catalog().published().byId().keySet().iterator().next();

@@ -11,6 +11,7 @@ public final class BacklogWait {
 
   private final Ledger ledger;
   private @Nullable Set<Long> first;
+  private boolean holds;
 
   public BacklogWait(Ledger ledger) {
     this.ledger = ledger;
@@ -21,6 +22,36 @@ public final class BacklogWait {
    * have taken the place of all that the first wait met, it asks for a {@link LoadPause}.
    */
   public void await() {
+    await(() -> LoadPause.ask(ledger));
+  }
+
+  /**
+   * The same, but the pause lasts until {@link #release}, or smaller loads would get ahead of the
+   * next try.
+   *
+   * @param tryMillis how long the last try took
+   */
+  public void awaitAndHold(long tryMillis) {
+    await(
+        () -> {
+          holds = true;
+          LoadPause.hold(ledger, 2 * tryMillis);
+        });
+  }
+
+  /** Whether other loads are waiting for this change. */
+  public boolean holdsPause() {
+    return holds;
+  }
+
+  public void release() {
+    if (holds) {
+      holds = false;
+      LoadPause.release(ledger);
+    }
+  }
+
+  private void await(Runnable pause) {
     Set<Long> known = WinnowException.await(ledger.read()).order().backlog().keySet();
     if (known.isEmpty()) {
       return;
@@ -28,7 +59,7 @@ public final class BacklogWait {
     if (first == null) {
       first = known;
     } else if (Collections.disjoint(first, known)) {
-      LoadPause.ask(ledger);
+      pause.run();
     }
     WinnowException.await(
         ledger

@@ -1,5 +1,6 @@
 package winnow.door.session.transaction;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,6 +23,7 @@ import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LoadPause;
 import winnow.cluster.ledger.StagingCommand;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
@@ -42,6 +44,7 @@ final class Commit {
   private final @Nullable PendingRows rows;
   private final RowCommit writer;
   private final boolean atomic;
+  private final BacklogWait backlog;
   private @Nullable Table marker;
   private boolean visible;
 
@@ -59,6 +62,7 @@ final class Commit {
     this.rows = rows;
     this.writer = writer;
     this.atomic = atomic;
+    backlog = new BacklogWait(node.ledger());
   }
 
   /**
@@ -70,13 +74,17 @@ final class Commit {
     try {
       long endSeq = 0;
       if (changes.size() > 0) {
-        endSeq = storeWithChanges();
+        try {
+          endSeq = storeWithChanges();
+        } finally {
+          backlog.release();
+        }
         visible = true;
         showAndEnforce(endSeq);
       } else if (rows != null) {
         Map<Table, List<Chunk>> tables = tables();
         if (RowsSize.of(tables.values()).isLarge()) {
-          endSeq = writer.writeLarge(pieces(tables), null);
+          endSeq = writeLarge(tables, null);
         } else if (!tables.isEmpty()) {
           boolean whole = tables.size() > 1 || (block && rows.statements() > 1);
           endSeq = writer.writeSmall(tables, List.of(), whole, null);
@@ -99,14 +107,14 @@ final class Commit {
     changes.adoptEquals(node.ledger().state().catalog());
     Map<Table, List<Chunk>> tables = tables();
     Set<Long> stored = RowsSize.of(tables.values()).isLarge() ? fillNewTables(tables) : Set.of();
-    BacklogWait backlog = new BacklogWait(node.ledger());
     while (true) {
+      Stopwatch tried = Stopwatch.createStarted();
       try {
         Map<Table, List<Chunk>> rest = Maps.filterKeys(tables, one -> !stored.contains(one.id()));
         return finish(changes.steps(), rest, List.copyOf(tables.keySet()));
       } catch (WinnowException failure) {
         if (failure.state().equals(Backlog.BUSY)) {
-          backlog.await();
+          backlog.awaitAndHold(tried.elapsed().toMillis());
         } else if (failure.state().equals(CatalogCommit.CONFLICT)
             && stored.isEmpty()
             && changes.adoptEquals(node.ledger().state().catalog())) {
@@ -147,6 +155,14 @@ final class Commit {
     return tables;
   }
 
+  private long writeLarge(Map<Table, List<Chunk>> tables, @Nullable CatalogCommit commit) {
+    List<Pieces.Piece> pieces = pieces(tables);
+    if ((pieces.size() > 1 || pieces.getFirst().divisible()) && !backlog.holdsPause()) {
+      LoadPause.await(node.ledger());
+    }
+    return writer.writeLarge(pieces, commit);
+  }
+
   private List<Pieces.Piece> pieces(Map<Table, List<Chunk>> tables) {
     RowsSize size = RowsSize.of(tables.values());
     boolean several = changes.size() > 0 || (rows != null && rows.statements() > 1);
@@ -168,7 +184,7 @@ final class Commit {
   private long finish(List<Step> steps, Map<Table, List<Chunk>> tables, List<Table> written) {
     CatalogCommit commit = changes.commit(steps, written);
     if (RowsSize.of(tables.values()).isLarge()) {
-      return writer.writeLarge(pieces(tables), commit);
+      return writeLarge(tables, commit);
     }
     if (!tables.isEmpty()) {
       return writer.writeSmall(tables, List.of(), true, commit);

@@ -17,7 +17,6 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
-import winnow.cluster.ledger.LoadPause;
 import winnow.door.session.Sessions;
 import winnow.door.session.Spool;
 import winnow.door.session.backend.Cancellation;
@@ -84,9 +83,6 @@ final class RowCommit {
    * goes on to its end, so that the client learns that its rows are stored.
    */
   long writeLarge(List<Pieces.Piece> pieces, @Nullable CatalogCommit changes) {
-    if (pieces.size() > 1 || pieces.getFirst().divisible()) {
-      LoadPause.await(node.ledger());
-    }
     LargeWrite write = send(pieces, changes);
     try {
       return WinnowException.await(last);
