@@ -20,7 +20,10 @@ No format changes: 0.6.0 ignores the property, and so does not stand in.
 
 **Cost.** While Kafka is down, or all writes wait, up to 8 more nodes try, with two ledger entries each. A delivery that takes over 8 s can be stored by several of them, and is then excluded as duplicates.
 
-**Limits.** A consumer that reaches the group's coordinator, but not a partition's leader, holds that partition for 30 s at a time and then leaves it to the others for 10 s. That case was not run.
+**A cut from one leader.** The tester of the feed fixes (a model) cut a consumer off from one partition's leader, but not from the group's coordinator. That partition went unread for over 41 s beside a sound stand-in.
+Rounds that failed after 5 s did not count as hanging, and the consumer left the group only after 30 s of them. It now leaves after 10 s without a sound round, if a leader gave no answer and a node that is not stalled is chosen.
+The 2 s beyond a stall let nodes that stall together hear of each other, so that not all leave. On the tester's script the longest delay was then 8 s, sampled every 4 s.
+While such a cut lasts, the group can rebalance twice in about 11 s. `aConsumerThatCannotReachALeader…` was seen failing.
 
 **Test.** `HalfCutConsumerTest`.
 

@@ -6,6 +6,10 @@ import static winnow.lab.faults.HalfCut.awaitRows;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import kafka.server.KafkaRaftServer;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +66,57 @@ class HalfCutConsumerTest {
       awaitRows(
           rig, bridge, "SELECT 1 FROM sys.subscriptions WHERE name = 'far' AND nodes LIKE '%,%,%'");
     }
+  }
+
+  /** All nodes share the cut, so the test looks at Kafka's group, and not at the stand-in. */
+  @Test
+  void aConsumerThatCannotReachALeaderLeavesItsPartitionToAStandIn(@TempDir Path folder)
+      throws Exception {
+    int port = ProcessCluster.freePort(5);
+    try (Broker broker = new Broker(folder.resolve("first"), port, Map.of());
+        PortForward toSecond = new PortForward(port + 4, port + 3);
+        ProcessCluster cluster = ProcessCluster.start(folder.resolve("nodes"), 2);
+        Connection db = cluster.connect(0)) {
+      // This makes the first broker the coordinator of all groups.
+      broker.committed("none");
+      KafkaRaftServer second =
+          broker.startSecond(
+              folder, "127.0.0.1:" + (port + 3), toSecond.address(), "127.0.0.1:" + (port + 2));
+      try {
+        while (broker.admin().describeCluster().nodes().get().size() < 2) {
+          Pause.millis(100);
+        }
+        broker.admin().createTopics(List.of(new NewTopic("t", Map.of(0, List.of(2))))).all().get();
+        broker.send("t", "", "{\"id\":1}");
+        broker.flush();
+        Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
+        Sql.execute(
+            db,
+            "CREATE SUBSCRIPTION s CONNECTION '%s' TOPIC 't' INTO t WITH (consumers 1)"
+                .formatted(broker.plain));
+        while (Sql.rows(db, "TABLE t").isEmpty()) {
+          Pause.millis(100);
+        }
+        String group = Sql.rows(db, "SELECT consumer_group FROM sys.subscriptions").getFirst();
+        assertThat(hasMembers(broker, group)).isTrue();
+
+        toSecond.cut();
+        long start = System.nanoTime();
+        while (hasMembers(broker, group)) {
+          assertThat(Duration.ofNanos(System.nanoTime() - start))
+              .isLessThan(Duration.ofSeconds(25));
+          Pause.millis(200);
+        }
+      } finally {
+        second.shutdown();
+        second.awaitShutdown();
+      }
+    }
+  }
+
+  private static boolean hasMembers(Broker broker, String group) throws Exception {
+    var described = broker.admin().describeConsumerGroups(List.of(group)).all().get();
+    return described.values().stream().anyMatch(one -> !one.members().isEmpty());
   }
 
   private static void requireStored(Rig rig, int node, int id) {

@@ -9,6 +9,9 @@ final class ConsumerProgress {
   /** Longer than any pause between tries, so that a stand-in stays while each try fails. */
   private static final long RECOVERY_MILLIS = 30_000;
 
+  /** For nodes that stall together to hear of each other. */
+  private static final long NEWS_MILLIS = 2_000;
+
   private final LongSupplier clock;
   private long stepMillis;
   private long soundMillis;
@@ -67,6 +70,11 @@ final class ConsumerProgress {
       stalledMillis = now;
     }
     return stalled;
+  }
+
+  /** Whether it has been stalled for long enough to know which others are. */
+  synchronized boolean staysStalled() {
+    return isStalled() && clock.getAsLong() - soundMillis > PATIENCE_MILLIS + NEWS_MILLIS;
   }
 
   synchronized boolean hasRecovered() {

@@ -207,7 +207,8 @@ final class Subscriber {
           if (trouble.isEmpty()) {
             soundMillis = now;
             status = reader.status();
-          } else if (now - soundMillis > TROUBLE_PATIENCE_MILLIS) {
+          } else if (now - soundMillis > TROUBLE_PATIENCE_MILLIS
+              || (replaceable && reader.missedLeader() && progress.staysStalled())) {
             // Another node may reach what this one cannot, and needs the time to show it.
             pauseMillis = replaceable ? LONGEST_PAUSE_MILLIS : pauseMillis;
             throw new IOException(trouble);

@@ -49,6 +49,7 @@ final class TopicReader {
   private Map<Integer, Position> positions = new HashMap<>();
   private long bytesInHand;
   private boolean flowing;
+  private boolean missedLeader;
   private boolean knownUncompacted;
 
   /**
@@ -106,6 +107,7 @@ final class TopicReader {
   String sweep(KafkaTopic topic) {
     positions = group.poll();
     knownUncompacted = false;
+    missedLeader = false;
     String trouble = "";
     Map<Node, List<Integer>> byLeader = new HashMap<>();
     for (int partition : positions.keySet()) {
@@ -130,10 +132,16 @@ final class TopicReader {
         flush();
       } catch (IOException | RetriableException passing) {
         trouble = String.valueOf(passing.getMessage());
+        missedLeader = true;
       }
     }
     noteLag();
     return trouble;
+  }
+
+  /** Whether the last sweep got no answer from some leader, which another node might get. */
+  boolean missedLeader() {
+    return missedLeader;
   }
 
   private List<FetchResponseData.PartitionData> fetch(
