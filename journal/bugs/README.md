@@ -44,7 +44,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | D4 | [`where` on a list, a group or a renamed field chose the wrong rows](where-on-lists-groups-and-aliases.md) | Mended | |
 | D5 | [The values of a renamed or late field vanished](renamed-or-late-field-vanishes.md) | Mended in part | Subscriptions from before the upgrade. Tried and failed. |
 | D6 | [A decimal in Base64 was stored as its digits](base64-decimal-stored-as-digits.md)<br>[`adbc_ingest` stored 1.25 as 125](adbc-ingest-changes-decimals.md) | Mended in part | Digits mixed with Base64. No fix. |
-| D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended in part | Two subscriptions of one name that both retried under 0.6.0. Not tried. |
+| D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended in part | Two subscriptions of one name that both retried under 0.6.0, if the later table is the older. Its ledger cannot tell whose retry it was. |
 | D8 | [A subscription started at an open transaction, before its start](kafka-start-at-open-transaction.md)<br>[`start_time` did not hold for a topic that was filled later](kafka-start-time-forgotten.md) | Mended | |
 | D9 | [Protobuf was read otherwise than its own tools read it](protobuf-read-otherwise-than-protoc.md)<br>[A cut Avro file loaded, and old dates moved](cut-avro-file-loads.md)<br>[A Parquet field with two uses got one spelling](parquet-field-with-two-uses.md) | Mended | |
 | D10 | [A closing balance was stored as a trade](balance-stored-as-a-trade.md) | Mended in part | A balance under a key like the rows'. No fix. |
@@ -54,10 +54,9 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | E3 | [After a closing, every look-up at an earlier watermark was refused](closing-refuses-past-look-ups.md)<br>[A materialized view made answerable reads of the past fail](view-refuses-answerable-past.md)<br>[A long export of a table with a retention was refused every time](long-export-under-retention.md) | Mended | |
 | E4 | [`restore --table` failed for hours on a period that was closed east of UTC](table-restore-refuses-closed-period.md)<br>[After a whole restore, the stubs of spent keys stayed on disk](restored-spent-keys-stay.md)<br>[After an upgrade, a view with `*` of a `sys` table failed with `XX000`](upgraded-view-of-sys-table-fails.md)<br>[The manual said that a routine backup ends the way back from an upgrade](backup-ends-the-way-back.md) | Mended | |
 | E5 | [`pg_dump` failed on a versioned table, and a table with options did not restore](dump-fails-on-table-options.md)<br>[An array parameter was described as text](array-parameter-described-as-text.md)<br>[A second join on a wide numeric with NULLs failed with XX000](second-join-fails-on-wide-numeric.md)<br>[One long value in a repeating column made a small join take 20 s](one-long-text-stalls-join.md)<br>[A large join on two equalities with OR compared all pairs](or-join-compares-all-pairs.md) | Mended | |
-| E6 | [A lone join waited 10 s, and then failed for lack of memory](shuffle-waits-for-own-small-sides.md)<br>[A running maximum of text was refused if one value was long](running-maximum-of-long-text-refused.md)<br>[A frame's offset from an outer query was called invalid](outer-frame-offset-called-invalid.md)<br>[The smallest floats had one digit more than in PostgreSQL](smallest-floats-have-extra-digit.md)<br>[Readers of unreachable keys were refused one after another](unreachable-keys-refused-in-turn.md)<br>[A large statement of narrow rows failed half way on an idle small node](narrow-rows-overrun-the-writer.md)<br>[A node with a dead disk kept its share of the copies](dead-disk-keeps-its-copies.md)<br>[No alarm said that a volume was gone on every holder](lost-volume-raises-no-alarm.md)<br>[`count(_seq > n)` was refused below the floor](counted-comparison-is-refused.md) | Mended | |
+| E6 | [A lone join waited 10 s, and then failed for lack of memory](shuffle-waits-for-own-small-sides.md)<br>[A running maximum of text was refused if one value was long](running-maximum-of-long-text-refused.md)<br>[A frame's offset from an outer query was called invalid](outer-frame-offset-called-invalid.md)<br>[The smallest floats had one digit more than in PostgreSQL](smallest-floats-have-extra-digit.md)<br>[Readers of unreachable keys were refused one after another](unreachable-keys-refused-in-turn.md)<br>[A large statement of narrow rows failed half way on an idle small node](narrow-rows-overrun-the-writer.md)<br>[A node with a dead disk kept its share of the copies](dead-disk-keeps-its-copies.md)<br>[No alarm said that a volume was gone on every holder](lost-volume-raises-no-alarm.md)<br>[`count(_seq > n)` was refused below the floor](counted-comparison-is-refused.md)<br>[A timestamp could not be compared with a date beyond all timestamps](far-date-refused.md) | Mended | |
 | E6 | [A view of `latest` that is behind is slower than its query](view-far-behind.md) | Mended in part | A view that lacks under a 16th of its table |
 | E6 | [A restart waited for a node or an address that had left](restart-waits-for-the-departed.md) | Mended in part | A former `--join` address. Tried and failed. |
-| E6 | [A timestamp could not be compared with a date beyond all timestamps](far-date-refused.md) | Mended in part | A computed array. Not tried. |
 | E6 | [A healthy majority may not serve](majority-does-not-serve.md)<br>[The ledger keeps every dropped name for ever](freed-names-pile-up.md)<br>[Peers that stop reading use up a small node's direct memory](stalled-peers-fill-direct-memory.md) | Tried and failed | The attempts are from before 0.6.0. |
 | E6 | [A row that balances those above it is refused as a subtotal](balancing-row-taken-for-a-subtotal.md) | Shown to have no fix | |
 | E6 | [Rows of 8 MB filled the heap of a small node](huge-rows-fill-heap.md)<br>[CASE did not guard a derived table or a view inside a subquery](case-and-derived-tables.md)<br>[A lazy regular expression tried every end](lazy-regex-slow.md)<br>[A group that repeats thousands of times in one match is refused](regex-rounds-fill-the-stack.md)<br>[Catalog queries with arrays that 0.4.0 answered were refused](catalog-arrays-refused.md) | Not reached | The rests that 0.6.0 listed |
@@ -67,7 +66,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | F2 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended | |
 | F3 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The lagging view is held back by a row, and not by a flood. |
 | F4 | [The promise check excused errors with no fault, and never struck a zone](promise-check-excuses-errors.md) | Mended | |
-| New | [A follower whose position was a spent key's row got no rows and no error](follower-position-is-a-spent-key.md) | Mended in part | Two forms miss rows, and two are refused needlessly. Not tried. |
+| New | [A follower whose position was a spent key's row got no rows and no error](follower-position-is-a-spent-key.md) | Mended in part | A missing key that a role seeks through a view is refused. No fix. |
 | New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | Only the least of several joined times is checked. Not tried. |
 | New | [A report on a table's last rows is refused after a swap or a restore](last-rows-report-is-refused.md) | Mended in part | A start that a filter picks. No fix. |
 | New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached. No fix. |
@@ -75,11 +74,12 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A topic that was made again is not read while any live broker is unreachable](kafka-remade-topic-waits-for-an-unrelated-broker.md) | Mended in part | No controller and no former leader answers. No fix. |
 | New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended in part | A lost `DROP TABLE`. Not tried. |
 | New | [After the clocks were ahead, times are unknown until they get there again](times-unknown-after-clocks-were-ahead.md) | Tried and failed | A fix is left to try. |
-| New | [A whole restore shows forgotten keys again](restore-revives-forgotten-keys.md) | Not reached | |
-| New | [Parquet's and Avro's times of day become different texts](parquet-time-of-day-spelling.md) | Not reached | One spelling for both would make resends count twice. |
+| New | [A whole restore showed forgotten keys again at the backup's watermark](restore-revives-forgotten-keys.md) | Mended in part | The read is refused, where the old cluster answered. Not tried. |
+| New | [Parquet's and Avro's times of day became different texts](parquet-time-of-day-spelling.md) | Mended in part | Keys that are stored in the old spelling. No fix. |
 | New | [A standby whose view was replaced refuses a whole restore](standby-with-a-replaced-view.md) | Not reached | |
 | New | [A filter on arrival turned off the check of an expired position](arrival-filter-excuses-a-position.md) | Mended | |
 | New | [`verify` called a sound table wrong if it was renamed during the audit](audit-loses-a-renamed-table.md) | Mended | |
+| New | [`verify` could call a table wrong that was dropped during the audit](audit-of-a-dropped-table.md) | Mended | |
 | New | [Full disks stopped the backup that expiry waited for](backup-needs-room-to-spill.md) | Mended | |
 | New | [A backup during a table's restore saved expired keys as rows](backup-saves-keys-as-rows.md) | Mended | |
 | New | [Bad memory made a copy of a key shard forget keys](bad-memory-hides-a-key.md) | Mended | |
@@ -122,6 +122,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [`KafkaTest` failed on a state that it had just seen](kafka-test-asks-twice.md) | Mended | |
 | New | [Key ranges moved back to a node that still lagged](key-ranges-return-to-lagging-node.md) | Mended | |
 | New | [`keys.*` had several answers at one watermark, and could not be exported there](keys-refused-on-an-idle-cluster.md) | Mended | |
+| New | [One join through a large node ended the smaller ones](large-node-overwhelms-small-holders.md) | Mended | |
 | New | [A range's last copy stayed paused, and the watermark stood](last-key-copy-stays-paused.md) | Mended | |
 | New | [An interrupted whole restore could not end after another backup](later-backup-strands-a-restore.md) | Mended | |
 | New | [A new node reset a test's first connection](later-build-resets-a-connection.md) | Mended | |
@@ -136,25 +137,26 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A prepared INSERT kept the types of a replaced table, and merged two trades](parameters-typed-by-replaced-table.md) | Mended | |
 | New | [After a short pause, the former leader refused every read and write](paused-leader-never-serves-again.md) | Mended | |
 | New | [A short pause freed the rows that a running read kept](paused-reader-loses-expired-rows.md) | Mended | |
+| New | [Without a majority, pipelined statements were refused 4 s apart](pipelined-refusals-add-up.md) | Mended | |
 | New | [The check of positions told a role of rows that its view hides](position-check-reads-hidden-rows.md) | Mended | |
 | New | [Without a majority, queued writes were refused a few at a time](queued-writes-refused-late.md) | Mended | |
 | New | [A replaced view made valid reads fail](replaced-view-refuses-valid-reads.md) | Mended | |
 | New | [A full node restarted with a smaller reserve, and took rows again](reserve-shrinks-at-a-restart.md) | Mended | |
 | New | [A whole restore never ended while a disk was full](restore-waits-for-a-full-node.md) | Mended | |
+| New | [A whole restore wrote logs that a small disk could not expire](restored-logs-too-large.md) | Mended | |
+| New | [Restoring a materialized view over expired rows flooded the log](restored-view-floods-the-log.md) | Mended | |
 | New | [A restored view inherited the grants of its namesake](restored-view-inherits-grant.md) | Mended | |
 | New | [A resumed `verify` of all tables left out those that were made since](resumed-audit-omits-new-tables.md) | Mended | |
 | New | [Restored rows outlived their retention](retention-stops-after-a-restore.md) | Mended | |
 | New | [After the upgrade, retention expired nothing for one whole period](retention-stops-after-the-upgrade.md) | Mended | |
 | New | [A node offered room for a split that it had just refused](rewrite-overwrites-a-refusal.md) | Mended | |
+| New | [A subtotal of ROLLUP passed for a detail row](rollup-of-in-subquery-counts-twice.md) | Mended | |
 | New | [An arrival time that is rounded to milliseconds is not taken for a position](rounded-arrival-is-no-position.md) | Mended | |
 | New | [`count(DISTINCT (a, b))` told equal arrays apart](rows-with-equal-arrays-counted-apart.md) | Mended | |
 | New | [The wait for a second verdict stopped clusters with a healthy majority](second-copy-holds-the-watermark.md) | Mended | |
 | New | [Shards waited for keys that no holder would send](shards-wait-for-withheld-keys.md) | Mended | |
 | New | [`WorkerTest` let real threads into the simulator](shuffle-test-raced-the-simulator.md) | Mended | |
 | New | [Small spills filled a disk that had no room for them](small-spills-pass-the-limit.md) | Mended | |
-| New | [One join through a large node ended the smaller ones](large-node-overwhelms-small-holders.md) | Mended | |
-| New | [A whole restore wrote logs that a small disk could not expire](restored-logs-too-large.md) | Mended | |
-| New | [A subtotal of ROLLUP passed for a detail row](rollup-of-in-subquery-counts-twice.md) | Mended | |
 | New | [Spools could fill a disk](spools-eat-the-reserve.md) | Mended | |
 | New | [A stop was allowed while the other two sites could not reach each other](stop-allowed-across-a-cut-link.md) | Mended | |
 | New | [A stop was allowed that ended the writes of a node beyond a cut](stop-forgets-a-node-beyond-a-cut.md) | Mended | |
@@ -163,6 +165,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A time with two readings was stored in the unlikely one](time-with-two-readings.md) | Mended | |
 | New | [With secrets, libpq waited for ever for answers of certain lengths](tls-answer-never-arrives.md) | Mended | |
 | New | [A test of small statements passed only by its seed](trickle-test-passed-by-its-seed.md) | Mended | |
+| New | [A role's report was refused for an upper bound on `arrival_time`](upper-bound-taken-for-a-start.md) | Mended | |
 | New | [`where` in a URL dropped the rows that it named](url-bytes-read-as-latin-1.md) | Mended | |
 | New | [A test of materialized views counted a draft as a kept file](view-test-counted-a-draft.md) | Mended | |
 | New | [Materialized views kept the groups of 0.6.0 after the upgrade](views-keep-groups-of-0.6.0.md) | Mended | |

@@ -4,7 +4,7 @@
 
 **How it showed.** One backup saves rows, their keys are then spent and forgotten, and a second backup runs into the folder. At its watermark the old cluster counts 1 in `keys.t`. The restored one counted 1,001 for about 27 s, and then gave `72000`. No row of the table itself was affected.
 
-**Cause.** A restore places all saved parts, and nothing recorded that the folder had other keys than `keys.*` showed. It has more if an earlier run saved them. The fixer found that it can also have fewer, if keys are forgotten between the cut and their saving.
+**Cause.** A restore places all saved parts, and nothing recorded that the folder had other keys than `keys.*` showed. It has more if an earlier run saved them. It can also have fewer, if keys are forgotten between the cut and their saving.
 
 **Fix.** The cut says how many rows were forgotten. If the folder lacks another number of them, or more keys went during the run, the saved catalog says that `keys.*` is whole only above its watermark. The restored cluster then refuses such a read from the start. A folder with just the keys that showed still answers.
 
