@@ -26,6 +26,7 @@ import winnow.base.host.Settings;
 import winnow.base.net.NettyNetwork;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.raft.RaftLedger;
 import winnow.door.session.socket.Door;
 import winnow.lab.cluster.Endpoints;
@@ -49,6 +50,15 @@ public final class EmbeddedNode implements AutoCloseable {
 
   private EmbeddedNode(Path folder, Settings settings, UnaryOperator<Host> change)
       throws IOException {
+    this(folder, settings, change, UnaryOperator.identity());
+  }
+
+  private EmbeddedNode(
+      Path folder,
+      Settings settings,
+      UnaryOperator<Host> change,
+      UnaryOperator<Ledger> changeLedger)
+      throws IOException {
     NodeConfig config =
         new NodeConfig(
             folder,
@@ -65,7 +75,7 @@ public final class EmbeddedNode implements AutoCloseable {
         new Machine(
             new LocalDisk(folder), network, settings, meters, brokenInvariants::add, HEAP_BYTES);
     ledger = LedgerStart.of(config, machine, network);
-    serving = Node.serve(config, change.apply(machine), ledger, null, () -> {});
+    serving = Node.serve(config, change.apply(machine), changeLedger.apply(ledger), null, () -> {});
   }
 
   /** Founds a cluster of one. Settings are {@code name=value}. */
@@ -95,6 +105,16 @@ public final class EmbeddedNode implements AutoCloseable {
           Disk disk = answering(Disk.class, real.disk(), "freeBytes", free::getAsLong);
           return answering(Host.class, real, "disk", () -> disk);
         });
+  }
+
+  /** One whose services get this in place of the newest state that it has applied. */
+  public static EmbeddedNode startWithState(
+      Path dir, UnaryOperator<LedgerState> shown, Map<String, String> settings) throws IOException {
+    return new EmbeddedNode(
+        dir.resolve("node-0"),
+        new Settings(settings),
+        UnaryOperator.identity(),
+        real -> answering(Ledger.class, real, "state", () -> shown.apply(real.state())));
   }
 
   /** The real thing, but for the answer of one method. */

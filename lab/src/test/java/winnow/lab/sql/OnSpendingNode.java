@@ -40,7 +40,11 @@ abstract class OnSpendingNode {
   }
 
   void await(String condition) throws SQLException {
-    while (!rows(db, condition).contains("t")) {
+    await(db, condition);
+  }
+
+  static void await(Connection sql, String condition) throws SQLException {
+    while (!rows(sql, condition).contains("t")) {
       Pause.millis(20);
     }
   }

@@ -7,16 +7,22 @@ import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.sql.Refusal.refused;
 
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
+import winnow.cluster.ledger.LedgerState;
+import winnow.node.EmbeddedNode;
 
 /** A job's position is the number of a row. The keys of day 1 are spent, and day 2 is open. */
 class SpentPositionsTest extends OnSpendingNode {
@@ -131,6 +137,35 @@ class SpentPositionsTest extends OnSpendingNode {
 
       KnownBug.shows("a view hides", () -> assertThat(rows(clerk, job.formatted(50))).isEmpty());
     }
+  }
+
+  @Test
+  void aNodeThatHasYetToHearOfTheClosingRefusesASpentKeyToo(@TempDir Path folder) throws Exception {
+    AtomicReference<LedgerState> old = new AtomicReference<>();
+    Map<String, String> settings = Map.of("extent.rows", "100", "expiry.graceMillis", "0");
+    try (EmbeddedNode lagging =
+            EmbeddedNode.startWithState(
+                folder, now -> old.get() != null && isInAQuery() ? old.get() : now, settings);
+        Connection sql = lagging.connect(0)) {
+      execute(
+          sql, "CREATE TABLE t (d int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100)");
+      execute(sql, "ALTER TABLE t EXPIRE BEFORE " + number(sql, "SELECT watermark()"));
+      LedgerState beforeClosing = lagging.ledger().state();
+      execute(sql, "ALTER TABLE t CLOSE d BEFORE 101");
+      await(sql, KEYS_ARE_GONE);
+      old.set(beforeClosing);
+
+      refused("72000", sql, JOB + "(SELECT _seq FROM t WHERE d = 50)");
+      assertThat(number(sql, JOB + "(SELECT _seq FROM t WHERE d = 150)")).isZero();
+    }
+  }
+
+  /** The key shards stand for those of a node that is up to date. */
+  private static boolean isInAQuery() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(frame -> frame.getClassName().startsWith("winnow.query.engine.")));
   }
 
   @Test

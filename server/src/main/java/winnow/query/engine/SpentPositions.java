@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import winnow.base.row.Kind;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.query.plan.Expr;
@@ -22,10 +24,18 @@ record SpentPositions(Query query, Plan.Scan scan, TableLifetime lifetime) {
 
   /** By the newest state, since the key index does not wait for the query's. */
   static SpentPositions of(Query query, Plan.Scan scan) {
-    return new SpentPositions(
-        query,
-        scan,
-        query.shared().ledger().state().catalog().objects().lifetimeOf(scan.table().id()));
+    return in(query.shared().ledger().state(), query, scan);
+  }
+
+  /**
+   * Asks a majority, since a shard may have dropped keys for an entry that this node still lacks.
+   */
+  static SpentPositions ofCommitted(Query query, Plan.Scan scan) {
+    return in(WinnowException.await(query.shared().ledger().read()), query, scan);
+  }
+
+  private static SpentPositions in(LedgerState state, Query query, Plan.Scan scan) {
+    return new SpentPositions(query, scan, state.catalog().objects().lifetimeOf(scan.table().id()));
   }
 
   boolean mayExist() {

@@ -211,7 +211,9 @@ record StartPositions(Query query, boolean takesTimes) {
           ? ExpiredRows.missedByFollower(scan.table(), seq, floor)
           : ExpiredRows.positionIsHidden();
     }
-    SpentPositions spent = SpentPositions.of(query, scan);
+    boolean askedTheIndex = key != null && seq == KeyLookup.ABSENT && floor > 0;
+    SpentPositions spent =
+        askedTheIndex ? SpentPositions.ofCommitted(query, scan) : SpentPositions.of(query, scan);
     if (spent.mayPassFilter() && spent.mayPassJoins(position, this::hasRow)) {
       throw mayRead(position)
           ? ExpiredRows.positionIsSpent(scan.table())
