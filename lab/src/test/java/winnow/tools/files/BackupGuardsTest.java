@@ -186,6 +186,12 @@ class BackupGuardsTest {
     assertThat(number(db, since + saved)).isEqualTo(100);
     assertThat(number(db, since + rows(db, last).getFirst())).isZero();
     assertThat(number(db, since + "now() - (now() - timestamptz " + lost + ")")).isEqualTo(100);
+
+    String jobs = "SELECT count(*) FROM t, (VALUES (%s), (%s)) jobs (at) WHERE %s";
+    String byTime = jobs.formatted(saved, lost, "arrival_time(_seq) > at::timestamptz");
+    assertThatThrownBy(() -> number(db, byTime)).hasMessageContaining("in a gap");
+    String byNumber = jobs.formatted(1, 1_000_000, "_seq >= at");
+    assertThatThrownBy(() -> number(db, byNumber)).hasMessageContaining("in a gap");
   }
 
   @Test

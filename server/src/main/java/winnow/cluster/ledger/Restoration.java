@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
@@ -95,13 +96,19 @@ public final class Restoration {
             .anyMatch(resumed -> watermark < Long.parseLong(resumed));
   }
 
+  public static List<Gap> gaps(Catalog catalog) {
+    return catalog.properties(GAP).entrySet().stream()
+        .map(
+            each ->
+                new Gap(
+                    Long.parseLong(each.getKey().substring(GAP.length())),
+                    Long.parseLong(each.getValue())))
+        .toList();
+  }
+
   /** Null unless only the cluster that a backup came from can have had this watermark. */
   public static @Nullable Gap gapAround(Catalog catalog, long watermark) {
-    for (Map.Entry<String, String> each : catalog.properties(GAP).entrySet()) {
-      Gap gap =
-          new Gap(
-              Long.parseLong(each.getKey().substring(GAP.length())),
-              Long.parseLong(each.getValue()));
+    for (Gap gap : gaps(catalog)) {
       if (gap.saved < watermark && watermark < gap.resumed) {
         return gap;
       }

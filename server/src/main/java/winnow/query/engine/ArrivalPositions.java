@@ -3,6 +3,7 @@ package winnow.query.engine;
 import static winnow.query.engine.ArrivalBound.LAST_MICROS;
 import static winnow.query.engine.LowerBounds.call;
 
+import com.google.common.collect.Range;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -22,27 +23,59 @@ record ArrivalPositions(Query query) {
   private static final long MICROS_PER_MILLI = 1000;
   private static final long UNKNOWN = Long.MIN_VALUE;
 
-  /** 0 unless the comparison with this constant begins to hold at a row's arrival time. */
-  long firstSeq(ArrivalBound bound, Expr position) {
+  /**
+   * The first position in a stale range that some constants give, or 0. Among the many times of a
+   * report some would be a row's by chance, so whole seconds count only in first place, and any
+   * other millisecond at which no row arrived ends the search.
+   *
+   * @param times the earliest first
+   */
+  long firstStaleSeq(ArrivalBound bound, List<Expr> times, List<Range<Long>> stale) {
+    long end = stale.stream().mapToLong(Range::upperEndpoint).max().orElse(0);
+    for (int at = 0; at < times.size() && end > 0; at++) {
+      long seenMicros = beginning(bound, times.get(at));
+      if (seenMicros == UNKNOWN || (at > 0 && isWholeSecond(seenMicros))) {
+        continue;
+      }
+      long seq = seqAfter(seenMicros);
+      if (stale.stream().anyMatch(range -> range.contains(seq))) {
+        return seq;
+      } else if (seq >= end || (seq == 0 && !isWholeSecond(seenMicros))) {
+        break;
+      }
+    }
+    return 0;
+  }
+
+  private static boolean isWholeSecond(long micros) {
+    return micros % Times.MICROS_PER_SECOND == 0;
+  }
+
+  /**
+   * The time at which the comparison with a constant begins to hold, if that is a whole
+   * millisecond.
+   */
+  private long beginning(ArrivalBound bound, Expr position) {
     LongPredicate passes =
         micros ->
             query.execution().foldIfSafe(bound.at(micros, position)).equals(Expr.Literal.TRUE);
     if (passes.test(0) || !passes.test(LAST_MICROS)) {
-      return 0;
+      return UNKNOWN;
     }
     long firstMicros = first(LAST_MICROS, passes);
-    if (firstMicros % MICROS_PER_MILLI > 1) {
-      return 0;
-    }
-    long seenMicros = firstMicros - firstMicros % MICROS_PER_MILLI;
+    long odd = firstMicros % MICROS_PER_MILLI;
+    return odd > 1 ? UNKNOWN : firstMicros - odd;
+  }
+
+  /** 0 unless a row arrived at this time. */
+  private long seqAfter(long seenMicros) {
     long next = first(query.watermark(), seq -> lastArrivalBelow(seq + 1) > seenMicros);
     Restoration.Gap gap = gapBelow(next);
     if (lastArrivalBelow(next) == seenMicros) {
       return gap == null ? next : gap.saved();
     }
     // The times of the rows that a backup lacks are gone, so any odd millisecond may be one.
-    boolean mayBeLost =
-        gap != null && next < query.watermark() && seenMicros % Times.MICROS_PER_SECOND != 0;
+    boolean mayBeLost = gap != null && next < query.watermark() && !isWholeSecond(seenMicros);
     return mayBeLost ? next - 1 : 0;
   }
 

@@ -4,6 +4,7 @@ import static winnow.query.engine.ColumnOrigins.holdWholeKey;
 import static winnow.query.engine.ColumnOrigins.readsRowNumber;
 import static winnow.query.engine.LowerBounds.call;
 
+import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -39,6 +40,9 @@ import winnow.verdict.shard.KeyLookup;
 record StartPositions(Query query, boolean takesTimes) {
   private static final String DATA_EXCEPTION = "22";
 
+  /** Each takes a search of the record of times. */
+  private static final int MOST_TIMES = 64;
+
   /** The least start above 0 that a bound's positions give. */
   long firstSeq(Bound bound, VoidPositions voided) {
     Plan source = bound.source();
@@ -71,16 +75,20 @@ record StartPositions(Query query, boolean takesTimes) {
     if (source == null) {
       return first instanceof Expr.Literal(Datum.Word(long seq), _) ? seq : 0;
     }
-    Expr seq = new Expr.Ref(0, Type.INT8);
-    Plan starts =
-        new Plan.Filter(new Plan.Project(source, List.of(first)), call(">", seq, number(0)));
-    Plan least = least(starts);
+    Plan starts = new Plan.Project(source, List.of(first));
+    Plan least = leastAbove(starts, 0);
     if (!mayRun(source)) {
       throw voided.refusalOfHidden();
     }
     long found = firstNumber(least);
     if (found == 0) {
       Plans.scans(source).forEach(scan -> requirePositionKept(least, scan));
+    }
+    for (Range<Long> stale : voided.stale()) {
+      if (found > 0 && found <= stale.lowerEndpoint() && voided.refusal(found) == null) {
+        long later = firstNumber(leastAbove(starts, stale.lowerEndpoint()));
+        found = stale.contains(later) ? later : found;
+      }
     }
     return unlessHidden(found, source, voided);
   }
@@ -92,37 +100,44 @@ record StartPositions(Query query, boolean takesTimes) {
   /** 0 unless it is void, so it excuses no other bound. The floor has a test of its own. */
   private long voidStartByArrival(Bound bound, ArrivalBound test, VoidPositions voided) {
     Plan source = bound.source();
-    Expr time = bound.position();
-    if (source != null) {
-      if (!mayRun(source)) {
-        if (voided.mayExist()) {
-          throw voided.refusalOfHidden();
-        }
-        return 0;
+    if (source == null) {
+      Expr time = query.execution().foldIfSafe(bound.position());
+      return new ArrivalPositions(query).firstStaleSeq(test, List.of(time), voided.stale());
+    } else if (!mayRun(source)) {
+      if (voided.mayExist()) {
+        throw voided.refusalOfHidden();
       }
-      Plan times =
-          new Plan.Filter(
-              new Plan.Project(source, List.of(time)),
-              call("is not null", new Expr.Ref(0, time.type())));
-      Batch row = run(least(times));
-      if (row == null) {
-        Plan anyStart = least(new Plan.Project(times, List.of(number(Long.MAX_VALUE))));
-        Plans.scans(source).forEach(scan -> requirePositionKept(anyStart, scan));
-        return 0;
-      }
-      time = Expr.Literal.of(row.column(0), 0, time.type());
-    }
-    long seq = new ArrivalPositions(query).firstSeq(test, query.execution().foldIfSafe(time));
-    if (seq < VoidPositions.floor(query, voided.scan()) || voided.refusal(seq) == null) {
       return 0;
     }
-    return source == null ? seq : unlessHidden(seq, source, voided);
+    Type type = bound.position().type();
+    Plan times =
+        new Plan.Filter(
+            new Plan.Project(source, List.of(bound.position())),
+            call("is not null", new Expr.Ref(0, type)));
+    Batch rows = run(first(times, test.valueIsLow(), MOST_TIMES));
+    if (rows == null) {
+      Plan anyStart = leastAbove(new Plan.Project(times, List.of(number(Long.MAX_VALUE))), 0);
+      Plans.scans(source).forEach(scan -> requirePositionKept(anyStart, scan));
+      return 0;
+    }
+    List<Expr> earliest =
+        IntStream.range(0, rows.rows())
+            .<Expr>mapToObj(at -> Expr.Literal.of(rows.column(0), at, type))
+            .distinct()
+            .toList();
+    return unlessHidden(
+        new ArrivalPositions(query).firstStaleSeq(test, earliest, voided.stale()), source, voided);
+  }
+
+  private static Plan leastAbove(Plan starts, long seq) {
+    return first(
+        new Plan.Filter(starts, call(">", new Expr.Ref(0, Type.INT8), number(seq))), false, 1);
   }
 
   /** Of a plan with one column. */
-  private static Plan least(Plan values) {
-    SortKey order = SortKey.ascending(Expr.refs(values.types()).getFirst());
-    return new Plan.Limit(new Plan.Sort(values, List.of(order)), number(1), null);
+  private static Plan first(Plan values, boolean descending, int count) {
+    SortKey order = new SortKey(Expr.refs(values.types()).getFirst(), descending, false);
+    return new Plan.Limit(new Plan.Sort(values, List.of(order)), number(count), null);
   }
 
   /** A hidden position is judged alone, since a reader's own bound beside it could measure it. */

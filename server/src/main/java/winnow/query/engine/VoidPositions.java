@@ -1,5 +1,8 @@
 package winnow.query.engine;
 
+import com.google.common.collect.Range;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -32,6 +35,20 @@ record VoidPositions(Query query, Plan.Scan scan, @Nullable String view, boolean
   boolean mayExist() {
     return (mayRepeatRows() && replacedAt() > 0)
         || (ofTable() && (floor() > 0 || (mayRepeatRows() && Restoration.hasGaps(catalog()))));
+  }
+
+  /** The ranges of the positions that a replacement or a restore has left behind. */
+  List<Range<Long>> stale() {
+    List<Range<Long>> ranges = new ArrayList<>();
+    if (mayRepeatRows() && replacedAt() > floor()) {
+      ranges.add(Range.open(floor(), replacedAt()));
+    }
+    if (mayRepeatRows() && ofTable()) {
+      Restoration.gaps(catalog()).stream()
+          .filter(gap -> gap.resumed() > Math.max(floor(), gap.saved()))
+          .forEach(gap -> ranges.add(Range.open(Math.max(floor(), gap.saved()), gap.resumed())));
+    }
+    return ranges;
   }
 
   private long floor() {
