@@ -11,7 +11,11 @@
 **Tests.** `FollowingJobsTest.norOneThatJoinsItsPosition` and `norOneThatReadsItsPositionThroughAView`.
 
 **Cost.** After a swap, a restore or an expiry, the joined table is read once more. A role's report that joins its start from a view is then refused wherever it starts,
-since an answer that depended on the hidden time would let the role probe it. `FollowingJobsTest.aRolesReportMayJoin…` is expected to fail.
+since an answer that depended on the hidden time would let the role probe it. `FollowingJobsTest.aRolesReportMayJoinItsStart…` is expected to fail.
 
-**Open.** Of several joined times only the least is checked, so an early default for one hides a stale other. Checking them all was not tried: it takes a search for each,
-and would refuse most reports that join many times. `FollowingJobsTest.aStaleTimeBesideAnEarlierDefault…` is expected to fail.
+**Several positions.** Only the least was checked, so an early default hid a stale time. Numbers had the same fault: a job at the floor, or from before a backup, hid one in the gap.
+Now the least number within each stale range is sought, which covers all. Times are checked from the earliest on, up to 64 rows, until one is an odd millisecond at which no row arrived.
+`FollowingJobsTest.aStaleTimeBeside…`, `aStaleNumberBeside…` and `BackupGuardsTest.theArrivalTimeOfARow…` failed before. On a replaced or restored table each time costs a search.
+
+**Open.** A stale time behind such a millisecond, or behind 64 earlier rows, is not found. Checking every time was dropped: under steady load one in 250 is a row's by chance, so a report that joins a few hundred events would nearly always be refused.
+Its statement and its table can be the same as the job's. `FollowingJobsTest.soIsOneBesideATime…` is expected to fail.

@@ -30,6 +30,9 @@ class FollowingJobsTest {
   private static final String COPY = "CREATE TABLE next (PRIMARY KEY (id)) AS TABLE t; ";
   private static final String SWAP = "DROP TABLE t; ALTER TABLE next RENAME TO t";
 
+  private static final String FOLLOW_EACH =
+      "SELECT job, id FROM t, seen WHERE arrival_time(t._seq) > at";
+
   @TempDir Path folder;
   private EmbeddedNode node;
   private Connection admin;
@@ -440,10 +443,114 @@ class FollowingJobsTest {
   @Test
   void aStaleTimeBesideAnEarlierDefaultIsRefused() throws SQLException {
     swapAfterKeepingTheLastArrival();
-    execute(admin, "INSERT INTO seen VALUES (2, '2020-01-01')");
-    String follow = "SELECT job, id FROM t, seen WHERE arrival_time(t._seq) > at";
+    execute(
+        admin,
+        "INSERT INTO seen VALUES (2, '2020-01-01'), (3, 'epoch'), (4, '2021-01-01 00:00:00.123456')");
 
-    KnownBug.shows("an error 22023", () -> refused("22023", job, follow));
+    refused("22023", job, FOLLOW_EACH);
+    String byAge = "SELECT id FROM t, seen WHERE %s - arrival_time(t._seq) < %<s - at";
+    refused("22023", job, byAge.formatted("date '2100-01-01'"));
+    assertThat(rows(job, FOLLOW_EACH + " AND job > 1")).hasSize(6);
+  }
+
+  @Test
+  void soIsOneBesideATimeThatLooksLikeAReports() throws SQLException {
+    swapAfterKeepingTheLastArrival();
+    execute(admin, "INSERT INTO seen VALUES (2, '2020-01-01 00:00:00.123')");
+
+    KnownBug.shows("an error 22023", () -> refused("22023", job, FOLLOW_EACH));
+  }
+
+  @Test
+  void aStaleNumberBesideOneAtTheFloorIsRefused() throws SQLException {
+    execute(
+        admin,
+        "CREATE TABLE marks (pos bigint PRIMARY KEY); " + COPY + "INSERT INTO marks VALUES (0)");
+
+    execute(admin, "ALTER TABLE next EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+    long floor = number(admin, "SELECT floor FROM sys.tables WHERE name = 'next'");
+    execute(
+        admin, "INSERT INTO marks VALUES (%d); INSERT INTO next VALUES (3), (4)".formatted(floor));
+    execute(admin, SWAP);
+    String follow = "SELECT id FROM t, marks WHERE t._seq >= pos";
+    assertThat(rows(job, follow)).hasSize(4);
+
+    execute(admin, "INSERT INTO marks VALUES (%d + 1)".formatted(floor));
+    refused("22023", admin, follow);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t WHERE NOT EXISTS (SELECT FROM marks WHERE t._seq < pos)",
+        "t WHERE NOT EXISTS (SELECT FROM marks WHERE part = id % 2 AND t._seq < pos)",
+        "t WHERE NOT EXISTS (SELECT FROM marks WHERE at >= arrival_time(t._seq))",
+        "t WHERE NOT EXISTS (SELECT FROM marks WHERE date '2100-01-01' - at <= date '2100-01-01' - arrival_time(t._seq))"
+      })
+  void aJobThatAsksForTheRowsThatNoMarkCoversGoesByItsLastMark(String rows) throws SQLException {
+    String follow = "SELECT id FROM " + rows;
+    execute(
+        admin,
+        "CREATE TABLE marks (part int, pos bigint, at timestamptz, PRIMARY KEY (part, pos))");
+    mark();
+    assertThat(rows(job, follow)).isEmpty();
+
+    execute(admin, COPY + SWAP);
+    refused("22023", job, follow);
+
+    mark();
+    execute(admin, "INSERT INTO t VALUES (3)");
+    assertThat(rows(job, follow)).containsExactly("3");
+
+    execute(admin, "ALTER TABLE t EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+    refused("72000", job, follow);
+  }
+
+  private void mark() throws SQLException {
+    execute(
+        admin,
+        "INSERT INTO marks SELECT g, watermark(), "
+            + lastArrival()
+            + " FROM generate_series(0, 1) g");
+  }
+
+  @Test
+  void otherUsesOfNotExistsFollowNothing() throws SQLException {
+    execute(
+        admin,
+        "CREATE TABLE marks (part int, pos bigint, at timestamptz, PRIMARY KEY (part, pos))");
+    mark();
+    execute(admin, COPY + SWAP + "; CREATE TABLE later (pos bigint PRIMARY KEY)");
+    execute(admin, "INSERT INTO later VALUES (1000000)");
+    String report = "SELECT id FROM t WHERE NOT EXISTS (SELECT FROM %s)";
+
+    for (String others :
+        List.of(
+            "marks WHERE t._seq BETWEEN pos - 1 AND pos",
+            "marks WHERE part = id AND at >= arrival_time(t._seq)",
+            "t newer WHERE newer.id % 2 = t.id % 2 AND newer._seq > t._seq",
+            "marks WHERE (part = 7) > (t._seq > 0)",
+            "later WHERE t._seq >= pos")) {
+      assertThat(rows(job, report.formatted(others))).as(others).hasSize(2);
+    }
+    assertThat(rows(job, report.formatted("marks WHERE t._seq >= pos"))).isEmpty();
+    refused("22023", job, report.formatted("later WHERE t._seq >= pos") + " AND _seq >= 1");
+  }
+
+  @Test
+  void norDoesNotExistsTellOfMarksThatAViewHides() throws SQLException {
+    execute(
+        admin,
+        "CREATE TABLE marks (part int PRIMARY KEY, pos bigint); INSERT INTO marks VALUES (1, 1)");
+    execute(admin, COPY + SWAP);
+    execute(
+        admin,
+        "CREATE VIEW v AS SELECT id FROM t WHERE id > 7 AND NOT EXISTS (SELECT FROM marks WHERE part = id AND t._seq < pos)");
+
+    try (Connection member = memberWhoReads("v")) {
+      refused("22023", member, "SELECT id FROM v WHERE id = 1");
+      refused("22023", member, "SELECT id FROM v WHERE id = 2");
+    }
   }
 
   @Test

@@ -117,7 +117,11 @@ final class Followers {
     List<Plan> inputs = plan.children();
     for (int i = 0; i < inputs.size(); i++) {
       int side = i;
-      Start carried = start.map(leaf -> counted(leafBeneath(plan, side, leaf)));
+      Start ofSide =
+          side == 0 && plan instanceof Plan.Join join && join.kind() == Plan.JoinKind.ANTI
+              ? new All(List.of(above, besideAllRows(UnmatchedRows.start(join))))
+              : start;
+      Start carried = ofSide.map(leaf -> counted(leafBeneath(plan, side, leaf)));
       check(inputs.get(side), new All(List.of(carried, ofTotals(plan))));
     }
   }
@@ -183,8 +187,12 @@ final class Followers {
       position = beneath(join, 1 - side, bound.position());
       if (position != null) {
         source = join.children().get(1 - side);
-        if (readsRowNumber(source, position) && seeksByKey(join, side)) {
-          return OPEN;
+        if (readsRowNumber(source, position)) {
+          if (seeksByKey(join, side)) {
+            return OPEN;
+          }
+        } else if (side == 0 && join.kind() == Plan.JoinKind.ANTI) {
+          return UnmatchedRows.afterLast(join, bound, value, position);
         }
       } else if (bound.counts() && readsRowNumber(join.children().get(side), value)) {
         position = positions.withOtherSideAsConstants(join, side, bound.position());
