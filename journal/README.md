@@ -145,4 +145,5 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The figures of 0.3.0](figures-0.3.md)
 - [The benchmarks of 0.4.0](benchmarks-0.4.md)
 - [The benchmarks of 0.6.0](benchmarks-0.6.md)
+- [What the fixes of 0.7.0 cost](benchmarks-0.7.md)
 - [What the fixes of 0.5.0 cost the main job](cost-of-the-fixes.md)
