@@ -8,4 +8,4 @@
 
 **Fix.** `ListedTable` looks them up by the table's id, which is noted before and after planning. The file of `--resume` is unchanged.
 
-**Test.** `CommandsDuringExpiryTest.anAuditKnowsTheFloor…`. It needs the new parameter, so only the tester's script was seen failing on the old code. **Cost.** Two more queries for each audit.
+**Test.** `CommandsDuringExpiryTest.anAuditKnowsTheFloor…`. It fails if either the floor or the options are looked up by name. At first it missed the floor, since its rows expired only after the audit's watermark. **Cost.** Two more queries for each audit.

@@ -14,4 +14,4 @@ The error said that the cluster had tables. It now says that an earlier run is r
 
 **Cost.** One more file for each run, with the catalog and the latest times. A run by the command of 0.6.0 keeps none.
 
-**Test.** `StandbyRestoreTest.anInterruptedRestoreEndsItsOwnBackupAfterLaterOnes`.
+**Test.** `StandbyRestoreTest.anInterruptedRestoreEndsItsOwnBackupAfterLaterOnes`. It fails if the restore does not ask for the cut.

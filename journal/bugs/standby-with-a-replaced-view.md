@@ -6,10 +6,13 @@
 
 **Cause.** The change takes sequence number 0 for its marker, which the backup's first row needs.
 
-**Ways that were weighed, and not built.**
+**Failed attempts.** Both had the restore's first entry set the sequence and the timeline back, if all numbers were markers'.
 
-- Taking no number in an empty cluster. Watermark 0 would then have two answers for the view: a wrong answer in place of a refusal.
-- Setting the sequence back when the restore begins. The key shards and the timeline have passed the marker, so the shards would skip the backup's first keys, whose duplicates would win.
-  Every copy, also an absent one, would have to be discarded by a new ledger entry. That can be done, and is the way to a fix.
+- With the rounds set back too, the node stopped at the next write: the sequencer remembers round numbers.
+- With the rounds kept, the restore ended well, but a resend of its first row won, and the key showed twice. The key shards had passed the marker, so they skipped that row.
+  Every copy would have to be discarded by a new ledger entry. So would one that is absent, before it catches up from a sibling, which it does without knowing of that entry.
+  That is the way to a fix, but a mistake in it gives duplicates where there is now a refusal.
+
+**Weighed, and not built.** Taking no number in an empty cluster. Watermark 0 would then have two answers for the view.
 
 **Test.** `StandbyRestoreTest.aStandbyWhoseViewWasReplacedTakesAWholeRestore`.

@@ -71,6 +71,7 @@ class CommandsDuringExpiryTest {
     fill(Duration.ofDays(1));
     ListedTable planned = ListedTable.all(db).get("t");
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + floor);
+    watermark = number(db, "SELECT watermark()");
     execute(db, "ALTER TABLE t RENAME TO earlier; CREATE TABLE t (id int PRIMARY KEY)");
     Meddling readsLatest = new Meddling("FROM latest", () -> {});
     try (Connection auditor = readsLatest.with(node.connect(0))) {
