@@ -157,6 +157,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Shards waited for keys that no holder would send](shards-wait-for-withheld-keys.md) | Mended | |
 | New | [`WorkerTest` let real threads into the simulator](shuffle-test-raced-the-simulator.md) | Mended | |
 | New | [Small spills filled a disk that had no room for them](small-spills-pass-the-limit.md) | Mended | |
+| New | [A look-up of live rows was refused as if they had expired](look-up-refused-as-expired.md) | Mended | |
 | New | [Spools could fill a disk](spools-eat-the-reserve.md) | Mended | |
 | New | [A stop was allowed while the other two sites could not reach each other](stop-allowed-across-a-cut-link.md) | Mended | |
 | New | [A stop was allowed that ended the writes of a node beyond a cut](stop-forgets-a-node-beyond-a-cut.md) | Mended | |

@@ -14,9 +14,13 @@ import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LifetimeCommand;
+import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.rows.ingest.RowWrite;
 
 /** A simulated cluster of whole nodes with one table, whose rows are a key and a value. */
 final class KeyedTable {
@@ -57,6 +61,15 @@ final class KeyedTable {
         Batch.of(LongColumn.of(keys), LongColumn.of(LongStream.of(keys).map(_ -> value).toArray()));
     long end = world.await(services.get(running().host()).ingest().write(1, table, rows));
     world.runUntil(() -> state().watermark() >= end, 60_000);
+  }
+
+  /** Raises the floor. A row with this key gives that its number. */
+  void expireBefore(long seq, long key) {
+    var expire = new LifetimeCommand.Expire(table.id(), seq, RowFloor.NONE.expired());
+    var commit = new CatalogCommit(List.of(new CatalogCommit.Step(expire, null)), List.of());
+    var row = RowWrite.Part.of(table, Batch.of(LongColumn.of(key), LongColumn.of(1)));
+    var write = new RowWrite(0, List.of(row), true, commit, RowWrite.Permit.ALWAYS);
+    world.await(services(node(0)).ingest().write(write));
   }
 
   /** The winners' values by key. */

@@ -2,20 +2,13 @@ package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import winnow.base.row.Batch;
-import winnow.base.row.LongColumn;
-import winnow.cluster.ledger.CatalogCommit;
-import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.RunningReads;
-import winnow.cluster.ledger.catalog.RowFloor;
-import winnow.rows.ingest.RowWrite;
 
 /** Expired rows that a read needs, whose node does not answer for a while. */
 class PausedReaderTest {
@@ -26,11 +19,7 @@ class PausedReaderTest {
   void expireAll() {
     t.write(0, 100, 1);
     watermark = t.world.await(t.node(0).ledger().read()).watermark();
-    var expire = new LifetimeCommand.Expire(t.table.id(), watermark, RowFloor.NONE.expired());
-    var commit = new CatalogCommit(List.of(new CatalogCommit.Step(expire, null)), List.of());
-    var row = RowWrite.Part.of(t.table, Batch.of(LongColumn.of(100), LongColumn.of(1)));
-    var write = new RowWrite(0, List.of(row), true, commit, RowWrite.Permit.ALWAYS);
-    t.world.await(t.services(t.node(0)).ingest().write(write));
+    t.expireBefore(watermark, 100);
   }
 
   /** The first poll comes after 20 s. One of the nodes leads. */

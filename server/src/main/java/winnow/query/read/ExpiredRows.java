@@ -110,7 +110,7 @@ public final class ExpiredRows {
     if (floor.seq() == 0) {
       return winners;
     }
-    long first = floor.isWholeAt(watermark) ? floor.at(watermark) : floor.freed();
+    long first = floor.firstKeptAt(watermark);
     long[] seqs = winners.seqs().clone();
     for (int i = 0; i < seqs.length; i++) {
       if (seqs[i] != KeyLookup.ABSENT && seqs[i] < first) {

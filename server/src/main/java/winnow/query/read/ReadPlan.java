@@ -132,7 +132,7 @@ public record ReadPlan(
                 new ReadPlan(
                     state.index(),
                     Pushdown.UNBOUNDED,
-                    state.catalog().floorOf(table).freed(),
+                    state.catalog().floorOf(table).firstKeptAt(watermark),
                     watermark,
                     table,
                     partsAt(offsets, holders)));

@@ -60,6 +60,11 @@ public record RowFloor(
     return 0;
   }
 
+  /** Below it a read at this watermark gets no row: it is hidden there, or has been freed since. */
+  public long firstKeptAt(long watermark) {
+    return isWholeAt(watermark) ? at(watermark) : freed;
+  }
+
   /** Without the committed moves that came after a watermark, while that still shows their rows. */
   public RowFloor seenAt(long watermark) {
     List<Step> seen = new ArrayList<>(steps);
