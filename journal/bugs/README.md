@@ -67,6 +67,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | F3 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The lagging view is held back by a row, and not by a flood. |
 | F4 | [The promise check excused errors with no fault, and never struck a zone](promise-check-excuses-errors.md) | Mended | |
 | New | [A follower whose position was a spent key's row got no rows and no error](follower-position-is-a-spent-key.md) | Mended in part | A missing key that a role seeks through a view is refused. No fix. |
+| New | [A nearly full node refused ordinary statements](full-node-refuses-small-statements.md) | Mended | |
 | New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | Only the least of several joined times is checked. Not tried. |
 | New | [A report on a table's last rows is refused after a swap or a restore](last-rows-report-is-refused.md) | Mended in part | A start that a filter picks. No fix. |
 | New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached. No fix. |

@@ -8,4 +8,4 @@
 
 **Test.** `SpoolTest`.
 
-**Cost.** One more call of the disk for each piece. A node below half of its reserve refuses statements that need a spool.
+**Cost.** One more call of the disk for each piece. This fix made [a full node refuse ordinary statements](full-node-refuses-small-statements.md), which has its own.

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,6 +113,41 @@ class FullDisksTest {
 
       assertThat(copyOut(db, call)).isEqualTo(withRoom);
     }
+  }
+
+  @Test
+  void aNearlyFullNodeSpoolsRowsThatFindNoMemory() throws Exception {
+    try (EmbeddedNode node = startWithLittleMemory();
+        Connection db = node.connect(0)) {
+      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY, body bytea)");
+      freeBytes = 45 << 20;
+      Sql.execute(db, "BEGIN");
+
+      assertThat(IntStream.range(0, 20)).allMatch(id -> offerNoise(db, id));
+
+      // There is no other node to hold them.
+      freeBytes = 1L << 40;
+      Sql.execute(db, "COMMIT");
+      await(db, "SELECT count(*) FROM t", 20);
+    }
+  }
+
+  @Test
+  void aLongMessageThatFindsNoDiskWaitsForMemory() throws Exception {
+    try (EmbeddedNode node = startWithLittleMemory();
+        Connection db = node.connect(0)) {
+      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY, body bytea)");
+      Sql.execute(db, "BEGIN");
+      assertThat(IntStream.range(0, 20)).allMatch(id -> offerNoise(db, id));
+      freeBytes = 0;
+
+      assertThat(Sql.number(db, "SELECT 7 -- " + "x".repeat(3 * NOISE_BYTES))).isEqualTo(7);
+    }
+  }
+
+  private EmbeddedNode startWithLittleMemory() throws Exception {
+    return EmbeddedNode.startWithFreeBytes(
+        dir, () -> freeBytes, Map.of("client.memory", "4000000"));
   }
 
   /** Whether a row that cannot be packed was acknowledged. */

@@ -119,7 +119,12 @@ final class Inbox implements AutoCloseable {
     if (length > SMALL_BYTES) {
       claim = node.memory().waiting().claim(0);
       if (!claim.tryResize(length)) {
-        return spooledBody(length);
+        if (node.canSpareDisk(length)) {
+          return spooledBody(length);
+        }
+        // The last of the disk is for rows, which cannot wait while they hold memory.
+        claim = node.memory().statements().claim(0);
+        claim.resize(length);
       }
     }
     byte[] bytes = new byte[length];

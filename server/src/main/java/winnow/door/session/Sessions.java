@@ -45,6 +45,7 @@ public final class Sessions {
   private final Backends backends;
   private final DiskThreads spoolThreads;
   private final DiskRoom diskRoom;
+  private final SpoolRoom spoolRoom;
   private final ScheduledThreadPoolExecutor timers;
   private final Counter statements;
   private final PastCatalogs pastCatalogs = new PastCatalogs();
@@ -67,6 +68,7 @@ public final class Sessions {
     backends = new Backends(host, ledger);
     spoolThreads = new DiskThreads(host.disk(), "spool");
     this.diskRoom = DiskRoom.of(host.disk(), host.settings());
+    spoolRoom = new SpoolRoom(host.disk(), spoolThreads, diskRoom);
     timers =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timeouts").daemon().factory());
     timers.setRemoveOnCancelPolicy(true);
@@ -123,7 +125,12 @@ public final class Sessions {
   }
 
   public Spool newSpool() {
-    return new Spool(host.disk(), spoolThreads, diskRoom);
+    return new Spool(host.disk(), spoolThreads, spoolRoom);
+  }
+
+  /** See {@link SpoolRoom#canSpare}. */
+  public boolean canSpareDisk(long bytes) {
+    return spoolRoom.canSpare(bytes);
   }
 
   /** See {@link DiskRoom#mostLogBytes}. */

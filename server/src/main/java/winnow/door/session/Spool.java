@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
-import winnow.base.host.DiskRoom;
 import winnow.base.host.DiskThreads;
 import winnow.base.row.Checksum;
 import winnow.base.row.SqlState;
@@ -16,33 +15,27 @@ import winnow.base.row.WinnowException;
  */
 public final class Spool implements AutoCloseable {
   private static final String FOLDER = "spool";
-  private static final long RESERVED_BYTES = 1L << 30;
-
-  /** Up to this size it may go as far as new keys, so that a full node still passes rows on. */
-  private static final long SMALL_BYTES = 32 << 20;
 
   /** A file of up to this size is likely to be gone before the system would write it out. */
   private static final long SHORT_LIVED_BYTES = 64 << 20;
 
   private static final AtomicLong NAMES = new AtomicLong();
 
-  private final Disk disk;
   private final DiskThreads threads;
   private final DiskFile file;
-  private final DiskRoom room;
+  private final SpoolRoom room;
   private long size;
 
   public record Piece(long position, int length, int checksum) {}
 
-  Spool(Disk disk, DiskThreads threads, DiskRoom room) {
+  Spool(Disk disk, DiskThreads threads, SpoolRoom room) {
     this.room = room;
-    this.disk = disk;
     this.threads = threads;
     file = threads.call(Spool::isStopped, () -> create(disk), DiskFile::close);
   }
 
   /** Only an interrupt ends a session's wait. */
-  private static boolean isStopped() {
+  static boolean isStopped() {
     return false;
   }
 
@@ -61,11 +54,7 @@ public final class Spool implements AutoCloseable {
   }
 
   public Piece write(byte[] bytes, int length) {
-    long keptBytes =
-        size + length <= SMALL_BYTES
-            ? room.keptBytes(DiskRoom.Use.KEYS)
-            : Math.max(RESERVED_BYTES, room.keptBytes(DiskRoom.Use.COPY));
-    if (threads.call(Spool::isStopped, disk::freeBytes, _ -> {}) - length < keptBytes) {
+    if (!room.tryTake(size, length)) {
       throw new WinnowException(
           SqlState.DISK_FULL,
           "this node's disk has no room to hold the statement's rows",
@@ -95,6 +84,8 @@ public final class Spool implements AutoCloseable {
 
   @Override
   public void close() {
+    room.release(size);
+    size = 0;
     threads.close(file);
   }
 }
