@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -44,17 +45,7 @@ class StandbyRestoreTest {
     run(source, "backup", backup);
     try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
         Connection restored = fresh.connect(0)) {
-      Meddling stop =
-          new Meddling(
-              "restore_reach",
-              () -> {
-                throw new SQLException("stopped", "57014");
-              });
-      try (BackupCrew crew = Commands.crew(fresh, stop)) {
-        Restore first = new Restore(backup, List.of(), NOWHERE);
-        assertThatThrownBy(() -> first.into(crew, null, new Progress(NOWHERE)))
-            .hasMessage("stopped");
-      }
+      restoreInPart(fresh, backup);
       execute(db, "INSERT INTO t VALUES (2)");
       run(source, "backup", backup);
       execute(db, "ALTER TABLE t RENAME TO later");
@@ -69,6 +60,25 @@ class StandbyRestoreTest {
   }
 
   @Test
+  void aStandbyKeepsItsOwnChangesBesideTheBackups() throws Exception {
+    Path backup = dir.resolve("backup");
+    run(source, "backup", backup);
+    String changes = "SELECT statement FROM sys.changes ORDER BY number";
+    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
+        Connection standby = fresh.connect(0)) {
+      execute(standby, "CREATE ROLE keeper LOGIN");
+      execute(standby, "GRANT admin TO keeper");
+      List<String> both = new ArrayList<>(rows(standby, changes));
+      both.addAll(rows(db, changes));
+
+      restoreInPart(fresh, backup);
+      assertThat(run(fresh, "restore", backup)).endsWith("exit 0");
+
+      assertThat(rows(standby, changes)).hasSizeGreaterThan(2).isEqualTo(both);
+    }
+  }
+
+  @Test
   void aStandbyWhoseViewWasReplacedTakesAWholeRestore() throws Exception {
     Path backup = dir.resolve("backup");
     run(source, "backup", backup);
@@ -79,6 +89,19 @@ class StandbyRestoreTest {
       String outcome = run(fresh, "restore", backup);
       KnownBug.shows(
           "has replaced or renamed a view", () -> assertThat(outcome).endsWith("exit 0"));
+    }
+  }
+
+  private static void restoreInPart(ProcessCluster fresh, Path backup) throws Exception {
+    Meddling stop =
+        new Meddling(
+            "restore_reach",
+            () -> {
+              throw new SQLException("stopped", "57014");
+            });
+    try (BackupCrew crew = Commands.crew(fresh, stop)) {
+      Restore first = new Restore(backup, List.of(), NOWHERE);
+      assertThatThrownBy(() -> first.into(crew, null, new Progress(NOWHERE))).hasMessage("stopped");
     }
   }
 }

@@ -2,8 +2,12 @@ package winnow.cluster.ledger;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The latest statements that changed tables, views and roles. Each is the catalog property {@code
@@ -40,13 +44,34 @@ public final class ChangeLog {
         catalog.properties().minusAll(catalog.properties(PREFIX).keySet()));
   }
 
+  /**
+   * The properties that put a backup's lines after a cluster's own. Those that an interrupted
+   * restore has already put there are left out.
+   */
+  public static Map<String, String> toAppend(Catalog saved, Catalog now) {
+    Multiset<String> present = HashMultiset.create(now.properties(PREFIX).values());
+    Map<String, String> missing = new TreeMap<>();
+    long last = lastNumber(now);
+    for (Map.Entry<String, String> line : saved.properties(PREFIX).entrySet()) {
+      if (!present.remove(line.getValue())) {
+        last = Math.max(last + 1, number(line.getKey()));
+        missing.put(name(last), line.getValue());
+      }
+    }
+    return missing;
+  }
+
   static Catalog add(Catalog catalog, long millis, String role, String statement) {
-    String last = catalog.properties().floorKey(name(Long.MAX_VALUE));
-    long number = last != null && last.startsWith(PREFIX) ? number(last) + 1 : 1;
+    long number = lastNumber(catalog) + 1;
     return catalog
         .withProperty(name(number - MAX_LINES), null)
         .withProperty(
             name(number), Long.toString(millis) + SEPARATOR + role + SEPARATOR + statement);
+  }
+
+  private static long lastNumber(Catalog catalog) {
+    String last = catalog.properties().floorKey(name(Long.MAX_VALUE));
+    return last != null && last.startsWith(PREFIX) ? number(last) : 0;
   }
 
   private static String name(long number) {

@@ -23,6 +23,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -80,7 +81,8 @@ public final class CatalogRefill {
                   .toArray(CompletableFuture[]::new)));
     }
     Catalog now = ledger.state().catalog();
-    Map<String, String> properties = withNewIds(saved.properties(), cut, now);
+    Map<String, String> properties = withNewIds(ChangeLog.without(saved).properties(), cut, now);
+    properties.putAll(ChangeLog.toAppend(saved, now));
     properties.putAll(cut.endProperties());
     CountedTime own = CountedTime.in(now);
     if (own != null) {
