@@ -70,6 +70,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A nearly full node refused ordinary statements](full-node-refuses-small-statements.md) | Mended | |
 | New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | Only the least of several joined times is checked. Not tried. |
 | New | [A report on a table's last rows is refused after a swap or a restore](last-rows-report-is-refused.md) | Mended in part | A start that a filter picks. No fix. |
+| New | [A node refused key ranges for which an expiry had made room](refusal-outlasts-expiry.md) | Mended | |
 | New | [A whole restore overwrote the new cluster's lines of `sys.changes`](restore-overwrites-changes.md) | Mended | |
 | New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached. No fix. |
 | New | [A copy decided alone although its siblings were alive](live-copies-passed-over.md) | Mended in part | Time still excuses a minority of copies. No fix. |

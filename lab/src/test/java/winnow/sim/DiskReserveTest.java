@@ -181,6 +181,22 @@ class DiskReserveTest {
   }
 
   @Test
+  void aRefusedKeyRangeIsTriedAgainOnceTheKeysAreFewer() {
+    KeyedTable t =
+        new KeyedTable(1, 3, Map.of("store.reserveBytes", "1000", "judge.splitBytes", "50000"));
+    SimNode low = t.node(2);
+    low.disk().setFreeBytes(2000);
+    t.write(0, KEYS, 1);
+    t.world.runFor(120_000);
+    assertThat(t.state().cluster().member(low.id()).lack()).isEqualTo(Lack.KEY_RANGES);
+
+    t.world.consensus().commit(new CatalogCommand.DropTable(t.table.id()));
+    t.world.runFor(60_000);
+
+    assertThat(t.state().cluster().member(low.id()).lack()).isNull();
+  }
+
+  @Test
   void aLogThatIsLargerThanTheFreeSpaceIsFrozenWithoutFillingTheDisk() {
     KeyedTable t = new KeyedTable(1, 1, Map.of("store.reserveBytes", "1000000"));
     SimNode node = t.node(0);

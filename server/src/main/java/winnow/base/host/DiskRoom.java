@@ -43,8 +43,17 @@ public final class DiskRoom {
       untilMillis = nowMillis + REFUSAL_MILLIS;
     }
 
+    /** Once there has been room, it does not return. */
     public synchronized boolean stands(long nowMillis) {
-      return nowMillis < untilMillis && freeBytes < neededFreeBytes;
+      if (freeBytes >= neededFreeBytes) {
+        lift();
+      }
+      return nowMillis < untilMillis;
+    }
+
+    /** For work that is known to have shrunk. */
+    public synchronized void lift() {
+      untilMillis = Long.MIN_VALUE;
     }
   }
 

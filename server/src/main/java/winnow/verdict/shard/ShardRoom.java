@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.DiskRoom;
 import winnow.base.host.DiskRoom.Use;
+import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Extents;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
@@ -22,6 +24,9 @@ final class ShardRoom {
 
   /** The likely size of the successor, of which there is at most one. */
   private long rewriteBytes;
+
+  /** The cluster's {@link #keyedRows} when a key range was last refused, or 0. */
+  private long rowsAtRefusal;
 
   private @Nullable CompletableFuture<?> measuring;
 
@@ -62,7 +67,25 @@ final class ShardRoom {
     // The leader then takes all unfinished learners away, so those that fit finish first.
     if (anyRefused && !anyLearns) {
       room.keyRangeRefusal().note(Use.COPY, wantedBytes, context.now());
+      rowsAtRefusal = keyedRows(state);
     }
+  }
+
+  /** Forgets what did not fit once a fifth of the keys have gone, since it is smaller now. */
+  void reconsider(LedgerState state) {
+    if (rowsAtRefusal > 0 && keyedRows(state) <= rowsAtRefusal * 4 / 5) {
+      rowsAtRefusal = 0;
+      room.keyRangeRefusal().lift();
+    }
+  }
+
+  /** Includes expired rows until their keys are forgotten. */
+  private static long keyedRows(LedgerState state) {
+    Extents extents = state.extents();
+    return extents.unfrozen().values().stream().mapToLong(Extent::rows).sum()
+        + state.catalog().tables().values().stream()
+            .mapToLong(table -> extents.sumsOf(table.id()).rows())
+            .sum();
   }
 
   /** Whether to begin a successor of about this size. */

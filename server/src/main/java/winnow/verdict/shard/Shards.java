@@ -317,6 +317,7 @@ final class Shards {
     }
     shards = shards.stream().filter(shard -> !shard.indexManager.isGone()).toList();
     shareMemory();
+    room.reconsider(state);
     reportProgress();
     stepSoon();
   }

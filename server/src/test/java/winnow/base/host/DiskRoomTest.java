@@ -42,6 +42,19 @@ class DiskRoomTest {
     assertThat(room.refusesKeyRanges(1)).isFalse();
   }
 
+  @Test
+  void aRefusalThatHasEndedDoesNotReturnWhenTheDiskFillsAgain() {
+    long[] free = {20_000};
+    DiskRoom room = new DiskRoom(() -> free[0], 100);
+    room.keyRangeRefusal().note(Use.COPY, 10_000, 0);
+    assertThat(room.refusesKeyRanges(1)).isFalse();
+
+    free[0] = 5000;
+    room.measure();
+
+    assertThat(room.refusesKeyRanges(2)).isFalse();
+  }
+
   private DiskRoom startWithFree(long bytes) {
     Disk real = new LocalDisk(dir);
     return DiskRoom.of(
