@@ -7,12 +7,14 @@ import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
+import winnow.cluster.ledger.Release;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Timeline;
 
@@ -37,7 +39,7 @@ public final class TimeCounter {
   private @Nullable CountedTime seen;
   private long seenAtMillis;
 
-  /** Whether this process has seen the cluster run. It has then counted any later stop itself. */
+  /** Whether this process has seen the time counted. It has then counted any later stop itself. */
   private boolean watched;
 
   private boolean sawRestore;
@@ -61,8 +63,18 @@ public final class TimeCounter {
     if (!Objects.equals(stored, seen)) {
       countFrom(stored, host.nowMillis());
     }
-    boolean follows = ledger.leader() != Network.NOBODY && !ledger.leads();
-    watched |= follows && stored != null && !Restoration.cameAfter(catalog, stored.watermark());
+    watched |=
+        followsACounter() && stored != null && !Restoration.cameAfter(catalog, stored.watermark());
+  }
+
+  /**
+   * A leader of 0.6.0 leaves the count standing, as a stop does. One that has announced no release
+   * is taken to count, since that can only keep rows longer.
+   */
+  private boolean followsACounter() {
+    int leader = ledger.leader();
+    Release release = ledger.state().releases().announced().getOrDefault(leader, Release.OWN);
+    return leader != Network.NOBODY && !ledger.leads() && release.level() > ClusterLevel.FIRST;
   }
 
   private synchronized void countFrom(@Nullable CountedTime time, long atMillis) {
