@@ -3,23 +3,36 @@ package winnow.base.host;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
 /**
  * A {@link HeapShare}, or a part of one, that many users claim from before they allocate. Those who
  * wait are served in order. Safe from any thread.
+ *
+ * <p>Claims that hold some and wait for more could fill the pool and wait for each other. So they
+ * go before empty claims, and one of them at a time may overdraw the pool. No other claim grows
+ * until releases, by anyone, have paid that back. The pool's use thus exceeds its size by at most
+ * one claim.
  */
 public class MemoryPool {
   private static final int UNIT_BYTES = 1024;
   private static final int WAIT_MILLIS = 30_000;
 
   private final int capacity;
-  private final Semaphore free;
+  private final Balance free;
+  private final ReentrantLock overdrafts = new ReentrantLock(true);
+  private final Condition repaid = overdrafts.newCondition();
+
+  /** Who overdrew last. It is set whenever the balance is negative, and changes under the lock. */
+  private volatile @Nullable Claim debtor;
 
   public MemoryPool(long bytes) {
     capacity = units(bytes);
-    free = new Semaphore(capacity, true);
+    free = new Balance(capacity);
   }
 
   /** An empty claim. Its first {@code allowance} bytes are not counted, so they never wait. */
@@ -78,12 +91,21 @@ public class MemoryPool {
 
     /** Makes the claim this large if there is room within the time. An interrupt cancels. */
     public boolean awaitResize(long bytes, long waitMillis) {
-      int more = units(bytes - allowance) - held.get();
+      int wanted = units(bytes - allowance);
+      int before = held.get();
+      int more = wanted - before;
       if (more <= 0) {
         return tryResize(bytes);
       }
+      if (wanted > capacity) {
+        return false;
+      }
       try {
-        if (more > capacity || !free.tryAcquire(more, waitMillis, TimeUnit.MILLISECONDS)) {
+        boolean taken =
+            before == 0
+                ? free.tryAcquire(more, waitMillis, TimeUnit.MILLISECONDS)
+                : free.tryAcquire(more) || overdraw(this, more, waitMillis);
+        if (!taken) {
           return false;
         }
       } catch (InterruptedException interrupt) {
@@ -106,10 +128,55 @@ public class MemoryPool {
     }
   }
 
+  private boolean overdraw(Claim claim, int units, long waitMillis) throws InterruptedException {
+    overdrafts.lock();
+    try {
+      long nanos = TimeUnit.MILLISECONDS.toNanos(waitMillis);
+      while (free.availablePermits() < 0 && !claim.equals(debtor)) {
+        if (nanos <= 0) {
+          return false;
+        }
+        nanos = repaid.awaitNanos(nanos);
+      }
+      debtor = claim;
+      free.withdraw(units);
+      return true;
+    } finally {
+      overdrafts.unlock();
+    }
+  }
+
   /** Most claims stay within their allowance, and so never touch what all threads share. */
   private void release(int units) {
     if (units > 0) {
       free.release(units);
+      if (debtor != null) {
+        endOverdraftIfRepaid();
+      }
+    }
+  }
+
+  private void endOverdraftIfRepaid() {
+    overdrafts.lock();
+    try {
+      if (free.availablePermits() >= 0) {
+        debtor = null;
+        repaid.signalAll();
+      }
+    } finally {
+      overdrafts.unlock();
+    }
+  }
+
+  /** The free units, which are negative while the pool is overdrawn. */
+  @SuppressWarnings("serial")
+  private static final class Balance extends Semaphore {
+    Balance(int units) {
+      super(units, true);
+    }
+
+    void withdraw(int units) {
+      reducePermits(units);
     }
   }
 
