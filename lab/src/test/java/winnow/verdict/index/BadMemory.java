@@ -2,6 +2,7 @@ package winnow.verdict.index;
 
 import java.lang.reflect.Field;
 import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +12,13 @@ public final class BadMemory {
   private BadMemory() {}
 
   /** Flips one bit in the fingerprint of each key that is in no run yet. */
-  public static void spoilRecentKeys(KeyIndex index) throws ReflectiveOperationException {
+  public static void spoilRecentKeys(KeyIndex index) {
     long[] slots = (long[]) read(((Runs) read(index, "runs")).memtable(), "slots");
     Arrays.setAll(slots, slot -> slots[slot] ^ (1L << 60));
   }
 
   /** Clears one bit in each of the filter's blocks of four words, or all of its bits. */
-  public static void spoilFilter(KeyIndex index, boolean wholly)
-      throws ReflectiveOperationException {
+  public static void spoilFilter(KeyIndex index, boolean wholly) {
     for (Object part : (Object[]) read(((Runs) read(index, "runs")).filter(), "parts")) {
       LongBuffer words = (LongBuffer) read(part, "words");
       for (int word = 0; word < words.capacity(); word += wholly ? 1 : 4) {
@@ -28,15 +28,40 @@ public final class BadMemory {
   }
 
   /** Every key then seems to rise, and so to be new. */
-  public static void spoilMaxima(KeyIndex index) throws ReflectiveOperationException {
+  public static void spoilMaxima(KeyIndex index) {
     for (Object ofTable : ((Map<?, ?>) read(read(index, "rising"), "byTable")).values()) {
       ((List<?>) read(ofTable, "maxima")).clear();
     }
   }
 
-  private static Object read(Object owner, String name) throws ReflectiveOperationException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field.get(owner);
+  /** Returns what takes the filter back to its present bits, whose parity is right. */
+  public static Runnable filterAsItIs(KeyIndex index) {
+    List<Runnable> steps = new ArrayList<>();
+    for (Object part : (Object[]) read(((Runs) read(index, "runs")).filter(), "parts")) {
+      LongBuffer words = (LongBuffer) read(part, "words");
+      long[] kept = new long[words.capacity()];
+      words.get(0, kept);
+      steps.add(() -> words.put(0, kept));
+    }
+    return () -> steps.forEach(Runnable::run);
+  }
+
+  /** The newest supersession, if it has no checksum yet, then names the row beside its own. */
+  public static void spoilLastSupersession(KeyIndex index) {
+    Object log = read(index, "supersessions");
+    int end = (int) read(log, "end");
+    if (end > 0) {
+      ((byte[]) read(log, "buffer"))[end - 1] ^= 1;
+    }
+  }
+
+  private static Object read(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(name, e);
+    }
   }
 }

@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.DiskRoom;
 import winnow.base.host.Settings;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Field;
+import winnow.base.row.KeyEncoding;
+import winnow.base.row.TableOption;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
@@ -29,6 +32,7 @@ import winnow.sim.World;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
 import winnow.verdict.index.PackedKeys;
+import winnow.verdict.index.Supersessions;
 import winnow.verdict.round.InterceptedReports;
 import winnow.verdict.round.Report;
 import winnow.verdict.round.Reports;
@@ -109,6 +113,16 @@ final class Court {
             name, List.of(new Field("id", Type.TEXT, true)), List.of(0)));
   }
 
+  /** Its keys are as in {@link RawRows#batchOf}, and {@link #verify} does not understand them. */
+  long createVersionedTable(String name) {
+    return commit(
+        new CatalogCommand.CreateTable(
+            name,
+            List.of(new Field("id", Type.TEXT, true), new Field("version", Type.INT8, true)),
+            List.of(0, 1),
+            Map.of(TableOption.VERSION_COLUMN.sqlName(), "1")));
+  }
+
   long commit(Command command) {
     return world.consensus().commit(command);
   }
@@ -165,7 +179,23 @@ final class Court {
 
   boolean isInFirstRange(long table, String key) {
     KeyHash hash = new KeyHash(state().cluster().hashSeed());
-    return state().keyMap().indexAt(hash.place(table, PackedKeys.of(BytesColumn.of(key)), 0)) == 0;
+    boolean versioned = state().catalog().table(table).isVersioned();
+    BytesColumn encoded = KeyEncoding.encode(RawRows.batchOf(List.of(key), versioned));
+    return state().keyMap().indexAt(hash.place(table, PackedKeys.of(encoded, versioned), 0)) == 0;
+  }
+
+  /** The keys of the rows that a read through this node takes for superseded. */
+  List<String> superseded(SimNode node, long table) {
+    List<String> keys = new ArrayList<>();
+    var all = new Supersessions.Selector(table, new long[0], 0, state().watermark());
+    Consumer<Supersessions> note =
+        part -> {
+          for (int i = 0; i < part.size(); i++) {
+            keys.add(raw.of(part.extents()[i]).get(part.offsets()[i]));
+          }
+        };
+    world.await(lookups.get(node.id()).supersessions(all, Runnable::run, note));
+    return keys.stream().distinct().toList();
   }
 
   /** Waits for the watermark, then checks the answers, and look-ups through every running node. */

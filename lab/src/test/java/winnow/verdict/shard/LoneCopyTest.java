@@ -85,13 +85,111 @@ class LoneCopyTest {
         "duplicates excluded", () -> assertThat(excluded).as("duplicates excluded").isOne());
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aSoundCopyTakesAmendmentsAlone(Siblings siblings) {
+    Trades trades = new Trades();
+    trades.number(2);
+    List<KeyIndex> indexes = court.indexesOn(lone);
+    silence(siblings);
+
+    trades.number(4, 1, 4, 5);
+    trades.number(3, 2, 1);
+
+    assertThat(trades.superseded()).containsExactlyInAnyOrderElementsOf(trades.keys(1, 2, 3, 4));
+    assertThat(court.indexesOn(lone)).as("none was rebuilt").containsAll(indexes);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSpoiledRecordOfASupersessionIsNotServed(Siblings siblings) {
+    Trades trades = new Trades();
+    trades.number(1);
+    silence(siblings);
+    var courier = court.courier;
+    court.courier =
+        (reports, verdict) -> {
+          if (verdict.node() == lone.id() && verdict.supersessions() != 0) {
+            court.indexesOn(lone).forEach(BadMemory::spoilLastSupersession);
+            court.courier = courier;
+          }
+          courier.accept(reports, verdict);
+        };
+
+    trades.number(2);
+
+    assertThat(trades.superseded()).containsExactlyInAnyOrderElementsOf(trades.keys(1));
+  }
+
+  @Test
+  void anAmendmentSupersedesAVersionThatTheFilterHasLost() {
+    Trades trades = new Trades();
+    trades.number(1);
+    List<KeyIndex> indexes = court.indexesOn(lone);
+    List<Runnable> losses = indexes.stream().map(BadMemory::filterAsItIs).toList();
+    trades.number(2);
+    silence(Siblings.DEAD);
+    losses.forEach(Runnable::run);
+
+    trades.number(3);
+
+    assertThat(trades.superseded()).containsExactlyInAnyOrderElementsOf(trades.keys(1, 2));
+    assertThat(court.indexesOn(lone).containsAll(indexes)).as("none was rebuilt").isFalse();
+  }
+
+  @Test
+  void anAmendmentSupersedesARowWhoseKeyWasIndexedWrongly() {
+    Trades trades = new Trades();
+    List<String> originals = trades.keys(1);
+    court.numberMisread(trades.id, originals.get(0), originals.get(1));
+    silence(Siblings.DEAD);
+
+    court.number(trades.id, List.of(List.of(trades.keys(2).getFirst())));
+
+    List<String> superseded = trades.superseded();
+    KnownBug.shows(
+        "superseded rows",
+        () -> assertThat(superseded).as("superseded rows").containsExactly(originals.get(0)));
+  }
+
+  /** A table with versions, and some of its trades that fall in the first range. */
+  private final class Trades {
+    final long id = court.createVersionedTable("trades");
+    private final List<String> bases =
+        IntStream.range(100, 300)
+            .mapToObj(i -> "t" + i + "#")
+            .filter(base -> court.isInFirstRange(id, base + 1))
+            .toList();
+
+    List<String> keys(int... versions) {
+      return IntStream.of(versions)
+          .boxed()
+          .flatMap(version -> bases.stream().map(base -> base + version))
+          .toList();
+    }
+
+    void number(int... versions) {
+      court.number(id, List.of(keys(versions)));
+      court.world.runFor(200);
+    }
+
+    List<String> superseded() {
+      awaitVerdicts();
+      return court.superseded(lone, id);
+    }
+  }
+
   private void numberKeys() {
     court.number(table, List.of(keys));
     court.world.runFor(200);
   }
 
-  private long excluded() {
+  private void awaitVerdicts() {
     court.world.runUntil(() -> court.state().order().uncovered().isEmpty(), 120_000);
+  }
+
+  private long excluded() {
+    awaitVerdicts();
     return court.state().order().excluded();
   }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
+import winnow.base.row.LongColumn;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -29,6 +30,17 @@ final class RawRows {
 
   List<String> of(long extent) {
     return keys.computeIfAbsent(extent, _ -> new ArrayList<>());
+  }
+
+  /** The key of a table with versions is written {@code BASE#VERSION}, and has two columns. */
+  static Batch batchOf(List<String> keys, boolean versioned) {
+    if (!versioned) {
+      return Batch.of(BytesColumn.of(keys.toArray(String[]::new)));
+    }
+    List<String[]> parts = keys.stream().map(key -> key.split("#", 2)).toList();
+    return Batch.of(
+        BytesColumn.of(parts.stream().map(key -> key[0]).toArray(String[]::new)),
+        LongColumn.of(parts.stream().mapToLong(key -> Long.parseLong(key[1])).toArray()));
   }
 
   void freeze(Extent extent) {
@@ -104,7 +116,7 @@ final class RawRows {
     @Override
     public Batch read(int[] columns, int from, int to) {
       keysRead.add(to - from);
-      return Batch.of(BytesColumn.of(keys.subList(from, to).toArray(String[]::new)));
+      return batchOf(keys.subList(from, to), columns.length > 1);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.WinnowException;
@@ -271,28 +272,35 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   /**
-   * The keys' winners, by the checksummed entries and log alone. Only a later version of a base is
-   * sought in the usual way.
+   * Whether a {@link SecondSearch} for some judged rows finds just these losers among them, and the
+   * supersessions that this index has recorded for them.
    */
-  public List<@Nullable Winner> findWithoutShortCuts(long table, BytesColumn keys) {
+  public boolean confirms(KeyPiece piece, LongPredicate lost) {
+    long table = piece.table();
+    BytesColumn keys = piece.keys();
     Wanted wanted = new Wanted(keys.size(), fingerprintBits);
     int[] numbers = new int[keys.size()];
     Arrays.setAll(numbers, row -> wanted.add(hash.of(table, keys, row), table, keys, row));
-    manyKeys.inTurn(() -> guard.unlocked(() -> manyKeys.findEverywhere(wanted)));
-    List<@Nullable Winner> winners = new ArrayList<>(numbers.length);
-    List<@Nullable Winner> byVersion = null;
-    for (int row = 0; row < numbers.length; row++) {
-      Winner first = wanted.winner(numbers[row]);
-      long version =
-          VersionedKeys.version(keys.data(), keys.offsets()[row], keys.offsets()[row + 1]);
-      if (first == null || first.version() == version) {
-        winners.add(first);
-      } else {
-        byVersion = byVersion == null ? find(table, keys, 0, keys.size()) : byVersion;
-        winners.add(byVersion.get(row));
-      }
+    SecondSearch second = new SecondSearch(piece);
+    Runnable search =
+        () -> {
+          manyKeys.findEverywhere(wanted);
+          second.run(wanted, numbers, manyVersions.withoutShortCuts());
+        };
+    manyKeys.inTurn(() -> guard.unlocked(search));
+    return second.hasLosers(lost) && second.hasSupersessions(supersessionsBy(piece));
+  }
+
+  /** Those whose causes lie from its first row to its last. */
+  private Supersessions supersessionsBy(KeyPiece piece) {
+    Supersessions.Builder found = new Supersessions.Builder();
+    long from = piece.rows() == 0 ? 0 : piece.seq(0);
+    long until = piece.rows() == 0 ? 0 : piece.seq(piece.rows() - 1) + 1;
+    while (from < until) {
+      var rest = new Supersessions.Selector(piece.table(), new long[0], from, until);
+      from = supersessions(rest, BATCH_ROWS, found);
     }
-    return winners;
+    return found.build(until);
   }
 
   /**

@@ -66,4 +66,8 @@ public record Supersessions(
   public int size() {
     return causes.length;
   }
+
+  boolean names(int at, Winner row) {
+    return seqs[at] == row.seq() && extents[at] == row.extent() && offsets[at] == row.offset();
+  }
 }

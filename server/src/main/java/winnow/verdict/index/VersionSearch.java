@@ -101,6 +101,7 @@ final class VersionSearch {
   private final KeyHash hash;
   private final int fingerprintBits;
   private final Search search;
+  private final boolean shortCuts;
 
   /** For some much amended bases, half of the hash and the rank to try first. */
   private volatile long[] hints = {};
@@ -108,11 +109,22 @@ final class VersionSearch {
   private volatile int mostHints = 1;
 
   VersionSearch(Guard guard, Runs runs, KeyHash hash, int fingerprintBits, Search search) {
+    this(guard, runs, hash, fingerprintBits, search, true);
+  }
+
+  private VersionSearch(
+      Guard guard, Runs runs, KeyHash hash, int fingerprintBits, Search search, boolean shortCuts) {
+    this.shortCuts = shortCuts;
     this.guard = guard;
     this.runs = runs;
     this.hash = hash;
     this.fingerprintBits = fingerprintBits;
     this.search = search;
+  }
+
+  /** One that shares the turn, passes over the filter, and takes each key's earliest record. */
+  VersionSearch withoutShortCuts() {
+    return new VersionSearch(guard, runs, hash, fingerprintBits, search, false);
   }
 
   /** Takes a power of two. Safe from any thread. */
@@ -161,9 +173,13 @@ final class VersionSearch {
         });
   }
 
-  /** Finds what the winner of each goal's version superseded: the head before it, or itself. */
   private void findSuperseded(List<Goal> goals) {
     findExact(goals);
+    stepToSuperseded(goals);
+  }
+
+  /** After {@link #findExact}, finds what each winner superseded: the head before it, or itself. */
+  void stepToSuperseded(List<Goal> goals) {
     goals.stream().filter(goal -> !goal.late).forEach(goal -> goal.found = null);
     probe(
         goals.stream().filter(goal -> !goal.late && goal.rank > 0).toList(),
@@ -214,7 +230,9 @@ final class VersionSearch {
             }
           });
     }
-    if (wanted.count() > 0) {
+    if (!shortCuts) {
+      search.findEverywhere(wanted);
+    } else if (wanted.count() > 0) {
       search.find(wanted);
     }
     for (int i = 0; i < numbers.length; i++) {
@@ -224,7 +242,8 @@ final class VersionSearch {
 
   private int want(Wanted wanted, long table, byte[] key) {
     long keyHash = hash.of(table, key, 0, key.length);
-    return runs.filter().mayContain(RunEntry.fingerprintOfHash(keyHash, fingerprintBits))
+    return !shortCuts
+            || runs.filter().mayContain(RunEntry.fingerprintOfHash(keyHash, fingerprintBits))
         ? wanted.add(keyHash, table, new BytesColumn(key, new int[] {0, key.length}, null, 1), 0)
         : Wanted.NONE;
   }

@@ -3,10 +3,8 @@ package winnow.verdict.shard;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
@@ -16,14 +14,13 @@ import winnow.verdict.index.HashRange;
 import winnow.verdict.index.KeyIndex;
 import winnow.verdict.index.KeyPiece;
 import winnow.verdict.index.Stretch;
-import winnow.verdict.index.Winner;
 import winnow.verdict.shard.Messages.ReadKeys;
 import winnow.verdict.shard.Messages.Span;
 
 /**
- * Tests one copy's losers of one round, and shares as little as it can with the judging that found
- * them. It reads the round's keys from the raw rows again, and seeks each in the index without the
- * filter or the maxima.
+ * Tests one copy's losers and supersessions of one round, and shares as little as it can with the
+ * judging that found them. It reads the round's keys from the raw rows again, and seeks each in the
+ * index without the filter or the maxima.
  *
  * @param loop does all the work, and may wait for the disk
  */
@@ -42,7 +39,9 @@ record SecondJudging(
 
   private static final long SLOW_MILLIS = 10_000;
 
-  /** Whether just those rows lose. Call it on the loop. */
+  /**
+   * Whether just those rows lose, and the index has the right supersessions. Call it on the loop.
+   */
   CompletableFuture<Boolean> agrees() {
     Iterator<Round.Slice> slices = round.slices().iterator();
     CompletableFuture<Boolean> all = completedFuture(true);
@@ -59,17 +58,8 @@ record SecondJudging(
         : agreesFrom(source);
   }
 
-  private boolean hasSameLosers(KeyPiece piece) {
-    List<@Nullable Winner> winners = index.findWithoutShortCuts(piece.table(), piece.keys());
-    for (int row = 0; row < piece.rows(); row++) {
-      Winner winner = winners.get(row);
-      long seq = piece.seq(row);
-      boolean lost = losers.contains((int) (seq - round.firstSeq()));
-      if (winner == null || (lost ? winner.seq() >= seq : winner.seq() != seq)) {
-        return false;
-      }
-    }
-    return true;
+  private boolean isConfirmed(KeyPiece piece) {
+    return index.confirms(piece, seq -> losers.contains((int) (seq - round.firstSeq())));
   }
 
   /** Reads the range's keys a bounded step at a time. */
@@ -81,7 +71,7 @@ record SecondJudging(
         .exceptionallyCompose(_ -> ask(source, request, SLOW_MILLIS))
         .thenComposeAsync(
             keys -> {
-              boolean same = keys.pieces().stream().allMatch(this::hasSameLosers);
+              boolean same = keys.pieces().stream().allMatch(this::isConfirmed);
               return same && keys.endSeq() < span.endSeq()
                   ? agreesFrom(new Source(span.from(keys.endSeq()), source.holders()))
                   : completedFuture(same);

@@ -207,6 +207,7 @@ class VersionedIndexTest {
     assertThat(found.offsets())
         .isEqualTo(expected.values().stream().mapToInt(Winner::offset).toArray());
     assertLookUpsAgree(index, until / 2);
+    assertThat(pieces).allMatch(piece -> index.confirms(piece, losers::contains));
   }
 
   private void assertLookUpsAgree(KeyIndex index, long endSeq) {
