@@ -118,6 +118,28 @@ class OldSubscriptionsTest {
   }
 
   @Test
+  void aRetryTakesNoMessageOfADeletedTopic() throws Exception {
+    try (Connection db = unfinalized.connect(0)) {
+      broker.createTopic("reborn", 1);
+      send("reborn", "{\"id\":1,\"fee\":1}");
+      subscribe(db, "reborn", "consumers 1");
+      await(() -> number(db, "SELECT count(*) FROM reborn_rejected"), 1L);
+      execute(db, "DROP SUBSCRIPTION reborn; DROP TABLE reborn");
+      broker.deleteTopic("reborn");
+      broker.createTopic("reborn", 1);
+      send("reborn", "{\"id\":2}");
+      subscribe(db, "reborn", "consumers 1");
+      assertThat(idsUpTo(db, "reborn", 2)).containsExactly("2");
+
+      retry(db, "reborn");
+
+      List<String> stored = rows(db, "SELECT id FROM reborn ORDER BY id");
+      execute(db, "DROP SUBSCRIPTION reborn");
+      KnownBug.shows("not expected:\n  [\"1\"]", () -> assertThat(stored).containsExactly("2"));
+    }
+  }
+
+  @Test
   void aRetryTakesWhatAnEarlierSubscriptionTookToo() throws Exception {
     try (Connection db = unfinalized.connect(0)) {
       broker.createTopic("twice", 1);
