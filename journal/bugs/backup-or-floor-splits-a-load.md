@@ -14,6 +14,12 @@ Waiting alone would never end beside loads that overlap. So once the oldest has 
 
 **Still open.** Loads from before FINALIZE have no span, so a floor can split those (`BackupBeforeFinalizingTest.aFloorSplitsNoLoad…`, expected to fail). Their segments look like any others, and at level 1 an entry must have 0.6.0's effect.
 
+**Failed attempt.** FINALIZE noted how far rows were numbered, and a cut-off below that number counted as 0. Before FINALIZE, so did any below the watermark. The load then stayed whole.
+But of ten statements of one row each, `EXPIRE BEFORE` the last removed none, before FINALIZE and after it. All of a table's older rows could expire only together, so `retention` would keep them for up to twice its time,
+and no part of them could be expired to free a full disk. That would hit every upgraded table with a floor, to spare the few loads at one. The split loses no row that the cut-off did not name.
+
+Not tried: having this release's writers note spans in catalog properties, which 0.6.0 can store. That would mend the test's case, but no load that 0.6.0 itself took.
+
 **`restore --table`** numbers rows anew, and dropped the spans. Its rows now expire only all together (`RenumberedRows`). Carrying the spans over would not do: a backup has none for a dropped table or for expired rows, and the new rounds can cut small transactions too.
 
 **Test.** `WholeLoadsTest`.

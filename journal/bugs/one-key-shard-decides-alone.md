@@ -23,6 +23,12 @@ Now it counts only after a [recheck](../../docs/judging.md#when-one-copy-is-left
 But the second pass can read the keys anew, do without the filter and the maxima, and take each key's earliest record, which finds such a duplicate.
 `WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` and `LoneCopyTest` show it. While a range has one copy, its keys are read and sought twice.
 
+**A lone copy's supersessions** were at first not rechecked, and later versions were sought with the filter. Now `SecondSearch` finds each amendment's winner and the row before it
+without the filter, and compares that row with the one in `.superseded`, which reads are served from. It reads no further raw rows.
+`LoneCopyTest.aSpoiledRecordOfASupersession…` failed before. `anAmendmentSupersedesAVersionThatTheFilterHasLost` passed before too, and guards the new search.
+In an index of 4 million keys whose files were cached, 200,000 scattered amendments took 1.0 s to judge and 2.7 s to recheck. As many resends took 1.6 s to recheck. That is one run on a busy machine.
+A record that is spoiled after its recheck, while its page has no checksum yet, is still served. So is one whose copies agreed, since reads ask one copy. `aRecordThatIsSpoiledAfter…` is expected to fail. No fix was tried: a running checksum of the open pages might do.
+
 **A part that was undone.** The recheck also compared each loser's key with its winner's raw row, so that no unique row could be excluded. The tester of the judging fixes (a model) killed two nodes of five, and resent a million keys scattered over 40 million rows.
 The watermark of all tables stood for 37 s in place of 1.3, and writes failed, since each slice cost about a scan of the table's keys. One unreadable winner stood it for 28 s. Scattered rows touch every page, so reading only those would not bound it.
 `LoneCopyTest.aUniqueRowDoesNotLose…` is therefore a known bug.
@@ -30,7 +36,8 @@ The watermark of all tables stood for 37 s in place of 1.3, and writes failed, s
 **Still open.** If a key was spoiled in an earlier round before its checksum was taken, the index lacks it, and both passes call its duplicate new. `LoneCopyTest.aDuplicateIsExcludedThough…` shows it.
 Take one history in which row 1 had key A and was indexed as B, and another in which it had key B. The index and the ledger are the same in both, and a row with key A must lose only in the first.
 Only a second index, or a reading of all raw keys, tells them apart. The latter is a rebuild, which stops service while F nodes are down.
-Not tried: F + 2 copies of each range, or a digest by which siblings compare their indexes while they still run. A lone copy's supersessions are not rechecked either.
+Not tried: F + 2 copies of each range, or a digest by which siblings compare their indexes while they still run.
+For the same reason an amendment then supersedes nothing: `LoneCopyTest.anAmendmentSupersedesARowWhose…`.
 
 With all fixes up to b661075b, `winnow bench --rate 3M --keys random --rows 90M` shows no cost beyond its noise. The versions took turns on 32 cores, and every checked answer was right.
 

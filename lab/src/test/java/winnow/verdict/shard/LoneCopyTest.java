@@ -152,6 +152,23 @@ class LoneCopyTest {
         () -> assertThat(superseded).as("superseded rows").containsExactly(originals.get(0)));
   }
 
+  @Test
+  void aRecordThatIsSpoiledAfterItsRecheckIsNotServed() {
+    Trades trades = new Trades();
+    trades.number(1);
+    silence(Siblings.DEAD);
+    court.world.runFor(5000);
+    court.number(trades.id, List.of(trades.keys(2)));
+    awaitVerdicts();
+
+    court.indexesOn(lone).forEach(BadMemory::spoilLastSupersession);
+
+    List<String> superseded = trades.superseded();
+    KnownBug.shows(
+        "superseded rows",
+        () -> assertThat(superseded).as("superseded rows").hasSameElementsAs(trades.keys(1)));
+  }
+
   /** A table with versions, and some of its trades that fall in the first range. */
   private final class Trades {
     final long id = court.createVersionedTable("trades");
