@@ -11,7 +11,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | A1 | [Rows were acknowledged with all their copies in one site](rows-acknowledged-in-one-site.md) | Mended | |
 | A2 | [Ten seconds of a wrong clock expired a table, and closed the next nine months](wrong-clock-expires-a-table.md) | Mended | |
 | A3 | [Rows expired that the archive lacked, despite `expire_after_backup`](rows-expire-for-another-folder.md)<br>[`restore --table` dropped `expire_after_backup`](table-restore-drops-backup-guard.md)<br>[A backup lacked rows and keys that were there when it began](rows-freed-under-a-backup.md)<br>[After `restore --table`, `latest` showed a version that had been amended](restored-latest-shows-amended-version.md) | Mended | |
-| A4 | [A backup, an export or a floor kept a part of one transaction](backup-or-floor-splits-a-load.md) | Mended in part | A floor can split a load from before the upgrade was finalized. Not tried. |
+| A4 | [A backup, an export or a floor kept a part of one transaction](backup-or-floor-splits-a-load.md) | Mended in part | A floor can split a load from before the upgrade was finalized. Tried and failed. |
 | A5 | [A copy that a later transaction swapped in hid acknowledged rows](later-swap-hides-rows.md) | Mended | |
 | A6 | [A resumed `restore --table` lost keys, stored rows twice and reported success](resumed-table-restore-loses-keys.md) | Mended | |
 | A7 | [RETIRE gave up the last sound copy of a segment](retire-trusts-the-page-cache.md) | Mended | |
@@ -22,12 +22,12 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | B2 | [A job that followed a table counted trades twice, or missed expired ones](follower-counts-twice-or-misses-rows.md)<br>[A job that goes by `arrival_time` counts rows twice after a swap](follower-by-arrival-counts-twice.md) | Mended in part | A job that goes by its own clock. No fix. A few reports are now refused. |
 | B3 | [`count(t.*)` was 0 in the past after `ADD COLUMN`](whole-rows-uncounted-after-new-column.md) | Mended | |
 | B4 | [A closed period's total still grew](closed-total-still-grows.md) | Mended | |
-| B5 | [A partly restored key folder let resent rows win again](key-files-of-two-lives.md)<br>[One faulty copy of a key shard decided a verdict](one-key-shard-decides-alone.md) | Mended in part | A spoiled key in a lone copy: tried and failed. Its supersessions: not tried. |
+| B5 | [A partly restored key folder let resent rows win again](key-files-of-two-lives.md)<br>[One faulty copy of a key shard decided a verdict](one-key-shard-decides-alone.md) | Mended in part | A spoiled key in a lone copy: tried and failed. A supersession that is spoiled after its check: not tried. |
 | B6 | [`keys.*` forgot losers of an open period, and changed its past](keys-forget-open-losers.md) | Mended | |
 | B7 | [A failed pipeline kept its debit without the credit](pipeline-keeps-its-first-rows.md) | Mended | |
 | B8 | [After a rename, the listed query of a view of the latest rows gave other sums](listed-view-of-latest-stale.md) | Mended | |
 | B9 | [Repeated times that no leader saw](repeated-times-unseen.md) | Shown to have no fix | Clocks that go back while all voters are stopped |
-| B9 | [One watermark gave two answers after a name was given again](reused-names.md) | Not reached | Names and columns from before an upgrade |
+| B9 | [One watermark gave two answers after a name was given again](reused-names.md) | Tried and failed | Names and columns from before an upgrade |
 | B10 | [`expired_rows` and `forgotten_rows` left out spent keys after a restore](restored-counts-omit-spent-keys.md)<br>[The console's count of differing resends ignored expiry, and gave a false all-clear](console-ignores-expiry.md) | Mended | |
 | C1 | [With one dead or hung disk of three, a restarted leader never served](sick-voter-blocks-a-restart.md)<br>[A starting node deleted other nodes' restart notes](restart-notes-deleted.md)<br>[A restarted voter waits for a witness that died at the same moment](witness-dies-during-a-restart.md) | Mended in part | A first witness that dies at the same moment. No fix. |
 | C2 | [Repair filled the disks](repair-fills-the-disks.md)<br>[The rewrite after DROP TABLE filled the disks](drop-table-fills-the-disks.md)<br>[Full disks stopped the expiry that would have freed them](full-disks-stop-expiry.md)<br>[Full disks raised no alarm](full-disks-raise-no-alarm.md)<br>[Keys filled a node that took no more rows](keys-fill-a-full-node.md)<br>[Freezing for an expiry on full disks](freezing-fills-the-disks.md) | Mended in part | A log that is larger than the free space. Not tried. |
@@ -44,7 +44,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | D4 | [`where` on a list, a group or a renamed field chose the wrong rows](where-on-lists-groups-and-aliases.md) | Mended | |
 | D5 | [The values of a renamed or late field vanished](renamed-or-late-field-vanishes.md) | Mended in part | Subscriptions from before the upgrade. Tried and failed. |
 | D6 | [A decimal in Base64 was stored as its digits](base64-decimal-stored-as-digits.md)<br>[`adbc_ingest` stored 1.25 as 125](adbc-ingest-changes-decimals.md) | Mended in part | Digits mixed with Base64. No fix. |
-| D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended in part | Two subscriptions of one name that both retried under 0.6.0, if the later table is the older. Its ledger cannot tell whose retry it was. |
+| D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended in part | Two subscriptions of one name that both retried under 0.6.0, if the later table is the older. Its ledger cannot tell whose retry it was. An older one can retry a deleted topic's message: tried and failed. |
 | D8 | [A subscription started at an open transaction, before its start](kafka-start-at-open-transaction.md)<br>[`start_time` did not hold for a topic that was filled later](kafka-start-time-forgotten.md) | Mended | |
 | D9 | [Protobuf was read otherwise than its own tools read it](protobuf-read-otherwise-than-protoc.md)<br>[A cut Avro file loaded, and old dates moved](cut-avro-file-loads.md)<br>[A Parquet field with two uses got one spelling](parquet-field-with-two-uses.md) | Mended | |
 | D10 | [A closing balance was stored as a trade](balance-stored-as-a-trade.md) | Mended in part | A balance under a key like the rows'. No fix. |

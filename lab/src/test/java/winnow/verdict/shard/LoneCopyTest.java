@@ -158,7 +158,9 @@ class LoneCopyTest {
     trades.number(1);
     silence(Siblings.DEAD);
     court.world.runFor(5000);
-    court.number(trades.id, List.of(trades.keys(2)));
+    // An idle index makes a checkpoint at once, and the next only after a while.
+    trades.number(2);
+    trades.number(3);
     awaitVerdicts();
 
     court.indexesOn(lone).forEach(BadMemory::spoilLastSupersession);
@@ -166,7 +168,7 @@ class LoneCopyTest {
     List<String> superseded = trades.superseded();
     KnownBug.shows(
         "superseded rows",
-        () -> assertThat(superseded).as("superseded rows").hasSameElementsAs(trades.keys(1)));
+        () -> assertThat(superseded).as("superseded rows").hasSameElementsAs(trades.keys(1, 2)));
   }
 
   /** A table with versions, and some of its trades that fall in the first range. */
