@@ -174,3 +174,4 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A test of materialized views counted a draft as a kept file](view-test-counted-a-draft.md) | Mended | |
 | New | [Materialized views kept the groups of 0.6.0 after the upgrade](views-keep-groups-of-0.6.0.md) | Mended | |
 | New | [A standby that had waited dropped the backup's times](waiting-standby-drops-restored-times.md) | Mended | |
+| New | [Parallel loads of wide rows waited for each other's memory](wide-copies-wait-for-each-other.md) | Mended | |
