@@ -150,6 +150,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Restoring a materialized view over expired rows flooded the log](restored-view-floods-the-log.md) | Mended | |
 | New | [A restored view inherited the grants of its namesake](restored-view-inherits-grant.md) | Mended | |
 | New | [A resumed `verify` of all tables left out those that were made since](resumed-audit-omits-new-tables.md) | Mended | |
+| New | [Retention stood still after a return to 0.6.0 and a second upgrade](retention-late-after-going-back.md) | Mended | |
 | New | [Restored rows outlived their retention](retention-stops-after-a-restore.md) | Mended | |
 | New | [After the upgrade, retention expired nothing for one whole period](retention-stops-after-the-upgrade.md) | Mended | |
 | New | [A node offered room for a split that it had just refused](rewrite-overwrites-a-refusal.md) | Mended | |
@@ -159,6 +160,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [The wait for a second verdict stopped clusters with a healthy majority](second-copy-holds-the-watermark.md) | Mended | |
 | New | [Shards waited for keys that no holder would send](shards-wait-for-withheld-keys.md) | Mended | |
 | New | [`WorkerTest` let real threads into the simulator](shuffle-test-raced-the-simulator.md) | Mended | |
+| New | [A disk whose reads are slow sets the pace of scans](slow-reads-hold-a-scan.md) | Not reached | |
 | New | [Small spills filled a disk that had no room for them](small-spills-pass-the-limit.md) | Mended | |
 | New | [A look-up of live rows was refused as if they had expired](look-up-refused-as-expired.md) | Mended | |
 | New | [Spools could fill a disk](spools-eat-the-reserve.md) | Mended | |
