@@ -217,8 +217,25 @@ public final class CopyReader implements Batches {
     if (!checksHeaders) {
       return lines;
     }
+    if (scanner.end() == scanner.next()) {
+      requireOnlyColumns(names);
+    }
     requireOwnPlaces(names);
     return new LineSplitter(options, scanner, target, lines.line(), header);
+  }
+
+  /** For a header without a line end, which could be a whole file that has lost them. */
+  private void requireOnlyColumns(List<String> names) {
+    Table table = target.table();
+    if (names.stream().anyMatch(name -> table.indexOf(columnFor(table, name)) < 0)) {
+      throw target.locate(
+          new WinnowException(
+              SqlState.BAD_FILE,
+              "there is no line end, and the header has more than names of columns",
+              "curl -d removes a file's line ends. Use --data-binary."),
+          1,
+          null);
+    }
   }
 
   private void requireOwnPlaces(List<String> names) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Times;
@@ -33,6 +34,10 @@ record Url(String route, Map<String, List<String>> parameters) {
           "force_null",
           "force_not_null");
 
+  /** In a list whose plus signs are zero bytes: one after a value, or alone before it. */
+  private static final Pattern PLUS_AT_AN_EDGE =
+      Pattern.compile("\\x00(?:,|\\z)|[^\\x00\\s]=\\x00");
+
   static Url of(HttpRequest request) {
     if (request.decoderResult().isFailure()) {
       throw Exchange.badRequest("the request is malformed, or its headers are too long");
@@ -43,10 +48,22 @@ record Url(String route, Map<String, List<String>> parameters) {
       if (QueryStringDecoder.decodeComponent(text).contains(UTF_8.newDecoder().replacement())) {
         throw Exchange.badRequest("the URL is not in UTF-8");
       }
+      refuseLostPlus(text);
       QueryStringDecoder url = new QueryStringDecoder(text);
       return new Url(request.method() + " " + url.path(), url.parameters());
     } catch (IllegalArgumentException malformed) {
       throw Exchange.badRequest("the URL is malformed");
+    }
+  }
+
+  /** A plus stands for a space, and those around a value of {@code where} are trimmed. */
+  private static void refuseLostPlus(String text) {
+    QueryStringDecoder marked = new QueryStringDecoder(text.replace("+", "%00"));
+    for (String list : marked.parameters().getOrDefault("where", List.of())) {
+      if (PLUS_AT_AN_EDGE.matcher(list.replaceAll("\"[^\"]*+\"", "_")).find()) {
+        throw Exchange.badRequest(
+            "a + beside a value of where stands for a space. Write %2B for a plus, or leave it out");
+      }
     }
   }
 

@@ -123,6 +123,35 @@ class HttpTest {
   }
 
   @Test
+  void aBodyThatLostItsLineEndsIsNotTakenForAHeader() throws Exception {
+    post("/query", "CREATE TABLE deals (id text PRIMARY KEY, buyer text)");
+    String url = "/tables/deals/rows?header=true";
+    for (String body : List.of("id,buyerT1,annT2,bob", "Ref,PartyT1,ann", "T1,ann", "idT1T2")) {
+      assertThat(post(url, body, TYPE, "text/csv")).startsWith("400").contains("--data-binary");
+    }
+    for (String empty : List.of("", "id,Buyer", "Ref,Party\n", "Ref,Party\r\n", "Ref,Party\r")) {
+      assertThat(post(url, empty, TYPE, "text/csv")).startsWith("200");
+    }
+    assertThat(node.rows()).isEmpty();
+  }
+
+  @Test
+  void aPlusIsNotTrimmedFromAValueOfWhere() throws Exception {
+    post("/query", "CREATE TABLE u (grade text PRIMARY KEY)");
+    String url = "/tables/u/rows?where=";
+    String rows = "{\"grade\":\"A\"} {\"grade\":\"A+\"} {\"grade\":\"B C\"}";
+    for (String where : List.of("grade=A+", "grade=A+,grade=B", "grade=+A", "grade=A++&round=on")) {
+      assertThat(post(url + where, rows, TYPE, JSON_LINES)).startsWith("400").contains("%2B");
+    }
+    assertThat(node.rows()).isEmpty();
+    for (String where :
+        List.of("grade=A%2B", "grade+%3D+A%2B%2C+grade+%3D+%22x+%2C%22", "grade=B+C")) {
+      assertThat(post(url + where, rows, TYPE, JSON_LINES)).contains("\"rows\":1,");
+    }
+    assertThat(node.rows()).containsExactly("A+", "A+", "B C");
+  }
+
+  @Test
   void aUrlIsUtf8WithOrWithoutEscapes() throws Exception {
     post("/query", "CREATE TABLE u (city text PRIMARY KEY)");
     String url = "/tables/u/rows?where=city=";
