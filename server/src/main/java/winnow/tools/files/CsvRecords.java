@@ -105,7 +105,7 @@ final class CsvRecords implements Records {
     this.names =
         header == null
             ? named
-            : fitToRows(named, filled.stream().filter(line -> line.line() > headerLine).toList());
+            : fitToRows(header, filled.stream().filter(line -> line.line() > headerLine).toList());
     this.otherHeaders =
         header == null || reading.allRows ? null : new OtherHeaders(header, reading.leavesOut());
     this.width = header != null ? names.size() : model == null ? 0 : model.cells().length;
@@ -159,16 +159,27 @@ final class CsvRecords implements Records {
   }
 
   /** Some programs end each row with the delimiter, and not the header, or the other way round. */
-  private static List<String> fitToRows(List<String> names, List<Line> rows) {
+  private static List<String> fitToRows(Line header, List<Line> rows) {
+    List<String> names = Headers.names(header);
     int width = names.size();
     if (!rows.isEmpty()
         && rows.stream()
             .allMatch(row -> row.cells().length == width + 1 && row.cells()[width] == null)) {
+      if (hasQuotes(header) && rows.stream().allMatch(CsvRecords::beginsWithRowName)) {
+        throw Problems.of(
+            "its lines have one more value than its header: R's row names, or an empty last one",
+            "In R, say row.names = FALSE. Otherwise end the header with the delimiter too.");
+      }
       return Stream.concat(names.stream(), Stream.of("")).toList();
     }
     boolean spare =
         names.getLast().isEmpty() && rows.stream().allMatch(row -> row.cells().length == width - 1);
     return spare ? names.subList(0, width - 1) : names;
+  }
+
+  /** R numbers rows in quotes, and leaves that column out of the header. */
+  private static boolean beginsWithRowName(Line row) {
+    return row.given()[0] != null && Headers.names(row).getFirst().matches("[1-9]\\d*");
   }
 
   private static boolean hasQuotes(Line line) {

@@ -24,7 +24,7 @@ final class Numbers {
       "Say --decimal-mark . or --decimal-mark , for the whole file.";
 
   private final boolean round;
-  private final boolean commaLikely;
+  private boolean commaLikely;
 
   /** Never changes once it is known. */
   private volatile char mark;
@@ -53,6 +53,11 @@ final class Numbers {
     if (mark == 0) {
       mark = DecimalMarks.of(value);
     }
+  }
+
+  /** For a sign of decimal commas among the first rows, before any is restated. */
+  void doubtPoint() {
+    commaLikely = true;
   }
 
   boolean hasComma() {

@@ -65,6 +65,10 @@ final class RowEncoder {
             && source.field().type().kind().isNumber()
             && !Numbers.isNumber(line.given()[source.cell()])) {
           numbers.learn(value.strip());
+        } else if (value != null
+            && source.field().type().kind().isTime()
+            && Dates.hasPoints(value.strip())) {
+          numbers.doubtPoint();
         }
       }
     }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import winnow.KnownBug;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 
@@ -236,6 +237,42 @@ class FileReadingTest {
   @MethodSource("doubtful")
   void aFileWithTwoReadingsIsRefused(Table table, String text, String options, String cause) {
     assertThatThrownBy(() -> read(table, write(text), options)).hasMessageMatching("(?s)" + cause);
+  }
+
+  @Test
+  void aPointIsNotAssumedBesideDatesWithPoints() throws IOException {
+    Table table = table(Type.TEXT, Type.DATE, Type.numeric(10, 3));
+    String german = TABS + "x\t31.01.2026\t1.250\n";
+    String order = "--date-order=dmy";
+    assertThatThrownBy(() -> read(table, write(german), order))
+        .hasMessageContaining("thousands separator");
+    assertThat(read(table, write(german + "y\t\t2,5"), order)).startsWith("x|2026-01-31|1250\n");
+    assertThat(read(table, write(german + "y\t\t2.5"), order)).startsWith("x|2026-01-31|1.250\n");
+    assertThat(read(table, write(TABS + "x\t31/01/2026\t1.250"), order))
+        .isEqualTo("x|2026-01-31|1.250\n");
+  }
+
+  @Test
+  void theRowNumbersOfRAreNotTakenForTheFirstColumn() throws IOException {
+    String rows = "\n\"1\",\"T1\",\n\"3\",\"T3\",\n";
+    assertThatThrownBy(() -> read(TEXTS, write("\"k\",\"v\"" + rows), ""))
+        .hasMessageContaining("row names");
+    assertThat(read(TEXTS, write("\"k\",\"v\"," + rows), "")).isEqualTo("1|T1\n3|T3\n");
+    assertThat(read(TEXTS, write("\"k\",\"v\"\n\"T1\",\"a\",\n"), "")).isEqualTo("T1|a\n");
+  }
+
+  @Test
+  void aLonePointBetweenTabsIsNotAssumed() {
+    KnownBug.shows(
+        "to raise a throwable",
+        () -> assertThatThrownBy(() -> read(SUMS, write("k\tv\nx\t1.250"), "")));
+  }
+
+  @Test
+  void rowNamesWithoutQuotesAreNotTakenForTheFirstColumn() {
+    KnownBug.shows(
+        "to raise a throwable",
+        () -> assertThatThrownBy(() -> read(TEXTS, write("k,v\n1,T1,\n2,T2,"), "")));
   }
 
   @Test
