@@ -14,7 +14,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.oracle.Postgres;
 import winnow.node.EmbeddedNode;
 
@@ -27,6 +29,9 @@ class RepeatedExpressionsTest {
         (3, 'b', '2026-01-03', 1, 3), (4, 'b', '2026-02-03', 1, 777);
       CREATE VIEW many AS SELECT generate_series(1, 1000) id;
       CREATE VIEW past AS SELECT * FROM t WHERE d <> current_date""";
+
+  private static final String BESIDE_ITS_COLUMN =
+      "SELECT qty, %s, %s FROM t GROUP BY ROLLUP (qty, %1$s)";
 
   private static EmbeddedNode node;
   private static Postgres postgres;
@@ -102,6 +107,57 @@ class RepeatedExpressionsTest {
             "SELECT DISTINCT ON (@) id FROM t ORDER BY @, id")) {
       assertSameAnswer(query.replace("@", test));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "qty = 1; CASE WHEN qty = 1 THEN 'one' ELSE 'other' END",
+        "qty = 1; CASE qty WHEN 2 THEN 'two' ELSE 'other' END",
+        "qty = 1; nullif(qty, 1)",
+        "qty = 1; qty IN (1)",
+        "qty = 1; qty IN (1, 2)",
+        "qty = 1; qty <> 1",
+        "qty = 1; qty IS DISTINCT FROM 1",
+        "qty = 1; (qty, 1) = (1, 1)",
+        "qty >= 1; qty BETWEEN 1 AND 1",
+        "qty IS NULL; qty IS NOT NULL",
+        "qty IS NOT NULL; coalesce(qty, 0)",
+        "qty IS DISTINCT FROM 1; qty IS NOT DISTINCT FROM 1",
+      })
+  void aTestIsAKeyWhereItIsInPostgreSql(String key, String output) throws SQLException {
+    assertSameAnswer(BESIDE_ITS_COLUMN.formatted(key, output));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "qty = 1; CASE qty WHEN 1 THEN 'one' ELSE 'other' END",
+        "qty = 1; qty NOT IN (1)",
+        "qty = 1; (qty, 1) < (1, 2)",
+        "qty < 2; (qty, 1) < (2, 2)",
+        "qty < 2; (1, qty) < (1, 2)",
+        "qty >= 1; qty NOT BETWEEN 1 AND 1",
+        "qty IN (1, 3); qty NOT IN (1, 3)",
+        "qty::text LIKE '1'; qty::text NOT LIKE '1'",
+        "qty::text ~ '1'; qty::text !~ '1'",
+        "qty > 1; qty > ANY (ARRAY[1, 2])",
+        "qty > 1; qty <= ALL (ARRAY[1, 2])",
+      })
+  void anImpliedTestIsNotTakenForAKey(String key, String output) throws SQLException {
+    refused("0A000", db, BESIDE_ITS_COLUMN.formatted(key, output));
+    assertSameAnswer("SELECT %s, %s FROM t GROUP BY qty, %1$s, ROLLUP (d)".formatted(key, output));
+    assertSameAnswer(BESIDE_ITS_COLUMN.formatted(key, "count(" + output + ")"));
+  }
+
+  @Test
+  void anyOfOneElementIsNotTakenForAKey() {
+    String query = BESIDE_ITS_COLUMN.formatted("qty = 1", "qty = ANY (ARRAY[1])");
+    KnownBug.shows("1||t", () -> assertSameAnswer(query));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
 import winnow.query.plan.AggregateCall;
@@ -65,6 +66,7 @@ final class Block {
   private final List<Repeat> subqueries = new ArrayList<>();
   private final Map<String, Term.Window> windows;
   private final Set<Expr> arrayLengths = new LinkedHashSet<>();
+  private final List<Expr> impliedTests = new ArrayList<>();
   private final Draws draws;
   private @Nullable Ref rowFunction;
 
@@ -137,6 +139,23 @@ final class Block {
     if (!first.equals(variable)) {
       draws.noteAlike(variable, first);
     }
+  }
+
+  /** For a test that may not be written as such, like {@code a = 1} in {@code CASE a WHEN 1}. */
+  Expr implied(Expr test) {
+    impliedTests.add(test);
+    return test;
+  }
+
+  /** Whether this is {@link #implied}, or is joined into such a test by AND, OR and NOT. */
+  boolean mayBeImplied(Expr test) {
+    return impliedTests.stream().anyMatch(whole -> hasTerm(whole, test));
+  }
+
+  private static boolean hasTerm(Expr whole, Expr test) {
+    return whole.equals(test)
+        || (Stream.of("and", "or", "not").anyMatch(name -> Exprs.isCall(whole, name))
+            && whole.operands().stream().anyMatch(part -> hasTerm(part, test)));
   }
 
   Ref wantGrouping(List<Expr> keys) {

@@ -39,7 +39,14 @@ record ComparisonBinder(TermBinder terms) {
     if (operands.size() == 2 && operands.getFirst() instanceof Term.Row) {
       return compare(name, fields(operands.getFirst()), fields(operands.getLast()));
     }
-    return apply(name, terms.bindAll(operands));
+    Expr result = apply(name, terms.bindAll(operands));
+    // NOT IN, NOT LIKE and their kin are read as NOT of the plain form.
+    return Exprs.isCall(result, "not") ? withImpliedParts(result) : result;
+  }
+
+  private Expr withImpliedParts(Expr test) {
+    test.operands().forEach(terms.block()::implied);
+    return test;
   }
 
   private static String oppositeTest(String test) {
@@ -93,7 +100,7 @@ record ComparisonBinder(TermBinder terms) {
       }
       rest = call("or", decides, call("and", copy(call("=", left.get(i), right.get(i))), rest));
     }
-    return rest;
+    return withImpliedParts(rest);
   }
 
   private Expr copy(Expr expr) {
@@ -125,9 +132,13 @@ record ComparisonBinder(TermBinder terms) {
       return any(quantified, quantified.operator(), false);
     }
     String opposite = OPPOSITES.get(quantified.operator());
-    return call(
-        "not",
-        any(quantified, opposite == null ? quantified.operator() : opposite, opposite == null));
+    return withImpliedParts(
+        call(
+            "not",
+            any(
+                quantified,
+                opposite == null ? quantified.operator() : opposite,
+                opposite == null)));
   }
 
   private Expr any(Term.Quantified quantified, String operator, boolean negated) {
@@ -169,7 +180,7 @@ record ComparisonBinder(TermBinder terms) {
     if (Typing.isVolatile(sought) && elements.size() > 1 && !(any instanceof Expr.In)) {
       throw Tokens.unsupported("a random value before ANY or ALL, other than = ANY of constants,");
     }
-    return any;
+    return withImpliedParts(any);
   }
 
   private Expr anyRow(List<Expr> left, String operator, boolean negated, Term.Subquery subquery) {

@@ -238,15 +238,30 @@ final class Grouping {
     return keys.get(key);
   }
 
-  /** A cast that an operator implies looks like a written one, but would mean the other key. */
+  /** An implied cast or test looks like a written one, but would mean the other key. */
   private void refuseIfImplied(Expr key) {
     if (key instanceof Expr.Cast(Expr operand, Type to)
         && Typing.widens(operand.type(), to)
-        && keys.containsKey(operand)
-        && groupedBy.stream().anyMatch(set -> set.contains(key) != set.contains(operand))) {
+        && isKeyOfOtherSets(operand, key)) {
       throw Tokens.unsupported(
           "computing with a value that is a grouping key both as it is and cast to a wider type");
     }
+    if (readsKeyOfOtherSets(key, key) && block.mayBeImplied(key)) {
+      throw Tokens.unsupported(
+          "negating or implying a test that is a grouping key beside the value that it tests",
+          "Compute the test in a subquery in FROM, and group by that column.");
+    }
+  }
+
+  private boolean isKeyOfOtherSets(Expr part, Expr key) {
+    return keys.containsKey(part)
+        && groupedBy.stream().anyMatch(set -> set.contains(key) != set.contains(part));
+  }
+
+  private boolean readsKeyOfOtherSets(Expr expr, Expr key) {
+    return expr.operands().stream()
+        .filter(part -> !(part instanceof Expr.Literal))
+        .anyMatch(part -> isKeyOfOtherSets(part, key) || readsKeyOfOtherSets(part, key));
   }
 
   private Expr regroupOperand(Expr expr) {

@@ -166,7 +166,9 @@ record TermBinder(Block block, Scope scope, String clause) {
       conditions =
           Expr.map(
               bindAll(choice.conditions()),
-              value -> Exprs.call("=", block.statement().variables().copy(subject), value));
+              value ->
+                  block.implied(
+                      Exprs.call("=", block.statement().variables().copy(subject), value)));
     }
     List<Expr> results = bindAll(choice.results());
     Expr otherwise = bind(choice.otherwise() == null ? new Term.Null() : choice.otherwise());
