@@ -192,8 +192,37 @@ public final class Backend implements Caller, AutoCloseable {
 
   @Override
   public boolean signal(int other, boolean terminate) {
-    return WinnowException.await(
-        all.signal(other, new Backends.ByUser(user(), access().may(Right.ADMIN), terminate)));
+    var _ = access();
+    try {
+      return signal(other, terminate, false);
+    } catch (WinnowException refusal) {
+      if (!refusal.state().equals(SqlState.INSUFFICIENT_PRIVILEGE) || !isAdminNow()) {
+        throw refusal;
+      }
+      return signal(other, terminate, true);
+    }
+  }
+
+  private boolean signal(int other, boolean terminate, boolean admin) {
+    return WinnowException.await(all.signal(other, new Backends.ByUser(user(), admin, terminate)));
+  }
+
+  /** Asks a majority, since this node may not have heard of a REVOKE. */
+  private boolean isAdminNow() {
+    session.transaction().catchUp();
+    return access().may(Right.ADMIN);
+  }
+
+  /** For its own thread. Without a majority, nobody sees the statements of other roles. */
+  boolean seesAllStatements() {
+    try {
+      return access().may(Right.ADMIN) && isAdminNow();
+    } catch (WinnowException failure) {
+      if (!failure.state().equals(SqlState.UNAVAILABLE)) {
+        throw failure;
+      }
+      return false;
+    }
   }
 
   @Override

@@ -180,8 +180,8 @@ public final class Backends {
               .call(node, new Count(), CALL_MILLIS)
               .exceptionally(_ -> new Census(List.of())));
     }
+    boolean admin = caller.seesAllStatements();
     Access viewer = caller.access();
-    boolean admin = viewer.may(Right.ADMIN);
     List<Backend.Activity> all = new ArrayList<>();
     long bytes = 0;
     for (CompletableFuture<Census> answer : asked) {

@@ -1,0 +1,55 @@
+package winnow.lab.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.faults.HalfCut.awaitRows;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
+import winnow.lab.cluster.ProcessCluster;
+
+@Timeout(180)
+class RevokedAdminTest {
+  @Test
+  void aNodeThatMissedARevokeGivesNoPowerOverOthers(@TempDir Path folder) throws Exception {
+    try (Rig rig = new Rig(folder, 3, ProcessCluster.freePort(3), "400m", List.of())) {
+      rig.awaitRepair();
+      try (Connection victim = rig.cluster().connect(2)) {
+        execute(victim, "CREATE ROLE ann IN ROLE admin; CREATE TABLE t (k int PRIMARY KEY)");
+        long pid = number(victim, "SELECT pg_backend_pid()");
+        String seen = "SELECT query FROM pg_stat_activity WHERE pid = " + pid;
+        String url = "jdbc:postgresql://" + rig.endpoints().hosts().get(2) + "/winnow?user=ann";
+        try (Connection ann = DriverManager.getConnection(url);
+            Connection own = DriverManager.getConnection(url)) {
+          assertThat(rows(ann, seen)).containsExactly("SELECT pg_backend_pid()");
+          List.of(0, 1).forEach(node -> rig.network.cut(2, node));
+          awaitRows(rig, 0, "REVOKE admin FROM ann", "SELECT 1");
+
+          assertThat(terminate(ann, pid)).isEqualTo("57P03");
+          assertThat(rows(ann, seen)).containsExactly("<insufficient privilege>");
+          assertThat(terminate(ann, number(own, "SELECT pg_backend_pid()"))).isEqualTo("t");
+          assertThat(number(victim, "SELECT 1")).isOne();
+          List<String> tables = rows(ann, "SELECT name FROM sys.tables");
+          KnownBug.shows("[\"t\"]", () -> assertThat(tables).isEmpty());
+        }
+      }
+    }
+  }
+
+  private static String terminate(Connection db, long pid) {
+    try {
+      return rows(db, "SELECT pg_terminate_backend(" + pid + ")").getFirst();
+    } catch (SQLException refusal) {
+      return refusal.getSQLState();
+    }
+  }
+}
