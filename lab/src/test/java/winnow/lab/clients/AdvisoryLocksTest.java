@@ -79,6 +79,23 @@ class AdvisoryLocksTest {
   }
 
   @Test
+  void theResetOfAsyncpgsPoolReleasesAllButTheTransactionsLocks() throws SQLException {
+    String reset = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;";
+    String take = "SELECT pg_try_advisory_xact_lock(77, n) FROM generate_series(1, 4) n";
+    try (Connection pooled = cluster.connect(0);
+        Connection rival = cluster.connect(1)) {
+      execute(pooled, reset);
+      execute(pooled, "SELECT pg_advisory_lock(77, n) FROM (VALUES (1), (1), (2), (3)) v (n)");
+      execute(pooled, "BEGIN; SELECT pg_advisory_xact_lock(77, n) FROM generate_series(3, 4) n");
+      assertThat(rows(rival, take)).containsExactly("f", "f", "f", "f");
+      execute(pooled, reset);
+      assertThat(rows(rival, take)).containsExactly("t", "t", "f", "f");
+      execute(pooled, "COMMIT");
+      assertThat(rows(rival, take)).containsExactly("t", "t", "t", "t");
+    }
+  }
+
+  @Test
   void eachHolderSeesWhatTheOneBeforeItWrote() throws Exception {
     try (Connection db = cluster.connect(0);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

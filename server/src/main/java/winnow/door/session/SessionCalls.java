@@ -30,9 +30,11 @@ import winnow.query.sql.syntax.Tokens;
 public final class SessionCalls {
   private static final Pattern LIKELY =
       Pattern.compile(
-          "(?is)\\s*select\\s+(?:pg_catalog\\s*\\.\\s*)?(set_config|pg_(?:try_)?advisory_(?:xact_)?lock|pg_advisory_unlock)\\s*\\(");
+          "(?is)\\s*select\\s+(?:pg_catalog\\s*\\.\\s*)?(set_config|pg_(?:try_)?advisory_(?:xact_)?lock|pg_advisory_unlock(?:_all)?)\\s*\\(");
   private static final Pattern ALIAS =
       Pattern.compile("(?is)\\s*(?:as\\s+(\\w+))?(\\s*|\\s*from\\b.*)");
+
+  private static final String UNLOCK_ALL = "pg_advisory_unlock_all";
 
   private final Sessions node;
   private final Session session;
@@ -97,15 +99,19 @@ public final class SessionCalls {
   }
 
   private static String typed(String function, List<String> arguments) {
+    String kind =
+        function.equals("set_config") ? "set" : function.equals(UNLOCK_ALL) ? "all" : "lock";
+    int count = arguments.size() == 1 && arguments.getFirst().isBlank() ? 0 : arguments.size();
     String form =
-        switch ((function.equals("set_config") ? "set/" : "lock/") + arguments.size()) {
+        switch (kind + "/" + count) {
+          case "all/0" -> "''::text";
           case "set/3" -> "(%s)::text, (%s)::text, (%s)::bool";
           case "lock/1" -> "(%s)::int8::text";
           case "lock/2" -> "(%s)::int4 || ',' || (%s)::int4";
           default ->
               throw new WinnowException(
                   SqlState.UNDEFINED_FUNCTION,
-                  "function " + function + " does not take " + arguments.size() + " arguments");
+                  "function " + function + " does not take " + count + " arguments");
         };
     return form.formatted(arguments.toArray());
   }
@@ -146,7 +152,10 @@ public final class SessionCalls {
   private void lock(String function, String key, ColumnBuilder result) {
 
     boolean forTransaction = function.contains("xact");
-    if (function.endsWith("unlock")) {
+    if (function.equals(UNLOCK_ALL)) {
+      locks.unlockAll(session.id());
+      result.addString("");
+    } else if (function.endsWith("unlock")) {
       result.addLong(locks.unlock(session.id(), key) ? 1 : 0);
     } else if (function.contains("try")) {
       result.addLong(locks.tryLock(session, key, forTransaction) ? 1 : 0);

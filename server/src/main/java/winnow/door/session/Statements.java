@@ -64,6 +64,7 @@ public final class Statements {
       case Statement.Close close -> done(close, () -> close(close.name()));
       case Statement.Deallocate forget -> done(forget, () -> deallocate(forget.name()));
       case Statement.DiscardAll discard -> done(discard, this::discardAll);
+      case Statement.Unlisten unlisten -> done(unlisten, () -> "UNLISTEN");
       case Statement.Empty empty -> done(empty, () -> "");
     };
   }

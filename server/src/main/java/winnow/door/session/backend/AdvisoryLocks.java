@@ -162,6 +162,19 @@ public final class AdvisoryLocks {
     return true;
   }
 
+  /** As {@link #unlock}, as often as it succeeds, for every key. */
+  public void unlockAll(long session) {
+    List<CompletableFuture<Long>> answers = new ArrayList<>();
+    for (Claim claim : List.copyOf(claims(session).values())) {
+      claim.lasting = 0;
+      if (claim.forTransaction == 0) {
+        answers.add(release(session, claim));
+      }
+    }
+    answers.forEach(
+        answer -> Outcomes.ofProposing("the release", () -> WinnowException.await(answer)));
+  }
+
   /** Of the locks that a session holds. */
   public List<String> keys(long session) {
     return List.copyOf(claims(session).keySet());

@@ -107,6 +107,12 @@ public final class Script {
         in.expect("all");
         yield new Statement.DiscardAll();
       }
+      case "unlisten" -> {
+        if (!in.accept('*')) {
+          in.identifier();
+        }
+        yield new Statement.Unlisten();
+      }
       case "update", "delete", "merge", "truncate" -> throw refuse(verb, CORRECTIONS);
       case "prepare", "execute" -> throw refuse(verb, "Use your driver's prepared statements.");
       case "vacuum", "analyze", "analyse", "reindex", "cluster", "checkpoint" ->
@@ -115,7 +121,7 @@ public final class Script {
       case "lock" -> SessionGrammar.lock(in);
       case "comment", "do", "import", "listen", "load", "notify", "reassign" ->
           throw refuse(verb, null);
-      case "security", "unlisten" -> throw refuse(verb, null);
+      case "security" -> throw refuse(verb, null);
       default -> {
         in.lexer().moveTo(start);
         throw in.unexpected();

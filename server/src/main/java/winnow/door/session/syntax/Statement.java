@@ -210,4 +210,7 @@ public sealed interface Statement {
   record Call(String name, List<String> arguments) implements Statement {}
 
   record DiscardAll() implements Statement {}
+
+  /** Has nothing to undo, since LISTEN is refused. Pools send it. */
+  record Unlisten() implements Statement {}
 }
