@@ -66,16 +66,23 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | F2 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended | |
 | F3 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The lagging view is held back by a row, and not by a flood. |
 | F4 | [The promise check excused errors with no fault, and never struck a zone](promise-check-excuses-errors.md) | Mended | |
+| New | [Every call through an asyncpg pool failed after it had committed](asyncpg-pool-fails.md) | Mended | |
 | New | [A follower whose position was a spent key's row got no rows and no error](follower-position-is-a-spent-key.md) | Mended in part | A missing key that a role seeks through a view is refused. No fix. |
 | New | [A nearly full node refused ordinary statements](full-node-refuses-small-statements.md) | Mended | |
+| New | [An implied test was taken for a grouping key](implied-test-taken-for-a-key.md) | Mended in part | `= ANY` of one element, as a whole output |
 | New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | Only the least of several joined times is checked. Not tried. |
 | New | [A report on a table's last rows is refused after a swap or a restore](last-rows-report-is-refused.md) | Mended in part | A start that a filter picks. No fix. |
+| New | [`where=grade=A+` in a URL kept `A` and left out `A+`](plus-trimmed-from-where.md) | Mended | |
 | New | [A node refused key ranges for which an expiry had made room](refusal-outlasts-expiry.md) | Mended | |
 | New | [A whole restore overwrote the new cluster's lines of `sys.changes`](restore-overwrites-changes.md) | Mended | |
+| New | [A former admin ended another role's connection through a lagging node](revoked-admin-stops-others.md) | Mended in part | Names in `sys.tables` on a lagging node |
+| New | [R's row names shifted a file's columns](row-names-shift-columns.md) | Mended in part | Row names that are words, or have no quotes |
 | New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached. No fix. |
 | New | [A copy decided alone although its siblings were alive](live-copies-passed-over.md) | Mended in part | Time still excuses a minority of copies. No fix. |
 | New | [A topic that was made again is not read while any live broker is unreachable](kafka-remade-topic-waits-for-an-unrelated-broker.md) | Mended in part | No controller and no former leader answers. No fix. |
 | New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended in part | A lost `DROP TABLE`. Not tried. |
+| New | [A body without line ends was acknowledged as a header](stripped-body-taken-for-a-header.md) | Mended | |
+| New | [`winnow load` stored a German `1.250` between tabs as 1.25](thousands-between-tabs.md) | Mended in part | A file with no sign of decimal commas |
 | New | [After the clocks were ahead, times are unknown until they get there again](times-unknown-after-clocks-were-ahead.md) | Tried and failed | A fix is left to try. |
 | New | [A whole restore showed forgotten keys again at the backup's watermark](restore-revives-forgotten-keys.md) | Mended in part | The read is refused, where the old cluster answered. Not tried. |
 | New | [Parquet's and Avro's times of day became different texts](parquet-time-of-day-spelling.md) | Mended in part | Keys that are stored in the old spelling. No fix. |
