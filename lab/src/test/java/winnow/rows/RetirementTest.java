@@ -1,31 +1,45 @@
 package winnow.rows;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import winnow.KnownBug;
 import winnow.base.host.DiskFile;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
+import winnow.base.host.Request;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.OtherCopies;
+import winnow.cluster.ledger.SegmentList;
+import winnow.cluster.ledger.Volume;
+import winnow.cluster.ledger.Volumes;
 import winnow.cluster.ledger.Vouch;
 import winnow.rows.store.FileId;
 import winnow.sim.SimDisk;
+import winnow.sim.SimNetwork;
 import winnow.sim.SimNode;
 
 /** A member is retired without a drain only once others have shown that they have its rows. */
@@ -275,7 +289,7 @@ class RetirementTest {
     rig.world.await(older.ledger().propose(new CatalogCommand.DropTable(rig.table.id())));
     rig.world.runUntil(() -> Rig.files(older).isEmpty() && Rig.files(other).isEmpty(), 600_000);
 
-    MemberCommand entry = rig.world.await(OtherCopies.secure(older.host(), asked, retire(), false));
+    MemberCommand entry = check(older.host(), asked, retire());
 
     assertThat(entry.apply(rig.state()).cluster().isRetired(leaver.id())).isTrue();
   }
@@ -287,27 +301,187 @@ class RetirementTest {
     leaver.kill();
     LedgerState state = rig.world.await(older.ledger().read());
 
-    MemberCommand entry =
-        rig.world.await(OtherCopies.secure(withSlowHolders(), state, replace(), false));
+    MemberCommand entry = check(withSlowHolders(), state, replace());
 
     assertThat(entry.apply(rig.state()).cluster().isRetired(leaver.id())).isTrue();
   }
 
+  @Test
+  void aLotIsReadWithoutTheVolumesFarFromIt() {
+    Holding lot = firstOfManyLots();
+    List<Volume> volumes = rig.state().extents().archiveOf(lot.table()).volumes();
+    String far = "volumes/%d-%d-".formatted(lot.table(), volumes.getLast().number());
+    rig.world.nodes().forEach(SimNode::kill);
+    for (SimNode node : rig.world.nodes()) {
+      node.disk().names().stream().filter(name -> name.startsWith(far)).forEach(node.disk()::lose);
+    }
+    rig.world.nodes().forEach(SimNode::start);
+    rig.world.runFor(5_000);
+
+    assertThat(olderVouchesFor(lot)).isTrue();
+  }
+
+  @Test
+  void eachSegmentOfEachOfManyLotsIsRead() {
+    long table = firstOfManyLots().table();
+    Archive archive = rig.state().extents().archiveOf(table);
+    Volumes volumes = new Volumes(older.host(), older.ledger());
+    for (Volume volume : archive.volumes()) {
+      SegmentList list = rig.world.await(volumes.read(volume));
+      int last = list.size() - 1;
+      Holding lot = Holding.of(table, archive.lots().get(list.lot(last)));
+      assertThat(olderVouchesFor(lot)).isTrue();
+      damage(older, FileId.segment(table, list.id(last), list.checksum(last)).path());
+
+      assertThat(olderVouchesFor(lot)).isFalse();
+      rig.world.runFor(5_000);
+    }
+  }
+
+  /** A file that has gone puts all the table's lots in doubt, as a start does. */
+  @Test
+  void aHolderInDoubtFetchesNoVolumeToShowItsLots() {
+    Holding first = firstOfManyLots();
+    List<Holding> others =
+        rig.state().extents().archiveOf(first.table()).lots().values().stream()
+            .map(lot -> Holding.of(first.table(), lot))
+            .filter(lot -> !lot.equals(first))
+            .toList();
+    Holding oldest = Collections.min(rig.holdings(), Comparator.comparingLong(Holding::extent));
+    older.kill();
+    older.start();
+    rig.world.runFor(2_500);
+    older.host().disk().delete(FileId.of(oldest).path());
+    SimNetwork network = older.host().network();
+    long messages = network.messages();
+    OtherCopies.Ask ask = new OtherCopies.Ask(others, 0, false);
+
+    var shown = rig.world.await(network.call(older.id(), ask, OtherCopies.TIMEOUT_MILLIS));
+
+    assertThat(shown.positions()).hasSameSizeAs(others);
+    assertThat(network.messages() - messages).isLessThan(others.size());
+  }
+
+  /** There are more volumes than a holder fetches at once. */
+  private Holding firstOfManyLots() {
+    fill(Form.ARCHIVED);
+    for (int statement = 0; statement < 32; statement++) {
+      rig.world.await(rig.write(older, 30));
+    }
+    rig.settleAndCheck();
+    Archive archive = rig.state().extents().archiveOf(rig.table.id());
+    assertThat(archive.volumes()).hasSizeGreaterThan(16);
+    return Holding.of(rig.table.id(), archive.lots().get(archive.volumes().getFirst().lot()));
+  }
+
+  private boolean olderVouchesFor(Holding lot) {
+    Vouch vouch = new Vouch(lot, rig.state().index());
+    return rig.world.await(vouch.ask(older.host(), rig.state(), older.id(), Vouch.TIMEOUT_MILLIS));
+  }
+
+  /** As when all nodes restart, and the check begins as soon as the first holder serves. */
+  @Test
+  void aHolderThatWasStillStartingTakesItsShareOfTheReading() {
+    fill(Form.SEGMENT);
+    leaver.kill();
+    LedgerState state = rig.world.await(older.ledger().read());
+    long startedMillis = rig.world.nowMillis() + 2_000;
+    Multiset<Integer> reads = HashMultiset.create();
+    Host host =
+        withCalls(
+            (holder, request, _) -> {
+              if (holder == other.id() && rig.world.nowMillis() < startedMillis) {
+                return stillStarting();
+              }
+              reads.add(holder, request instanceof Vouch ? 1 : 0);
+              return after(1_000);
+            });
+
+    MemberCommand entry = check(host, state, replace());
+
+    assertThat(entry.apply(rig.state()).cluster().isRetired(leaver.id())).isTrue();
+    assertThat(reads).hasSameSizeAs(rig.holdings());
+    assertThat(reads.count(other.id())).isGreaterThanOrEqualTo(reads.size() / 3);
+  }
+
+  @Test
+  void aHolderThatWasStillStartingNeedNotWaitForAnothersSlowInventory() {
+    fill(Form.SEGMENT);
+    leaver.kill();
+    LedgerState state = rig.world.await(older.ledger().read());
+    long beganMillis = rig.world.nowMillis();
+    Host host =
+        withCalls(
+            (holder, _, timeoutMillis) ->
+                holder == older.id()
+                    ? after(timeoutMillis).thenCompose(_ -> failedFuture(new TimeoutException()))
+                    : rig.world.nowMillis() < beganMillis + 2_000
+                        ? stillStarting()
+                        : completedFuture(true));
+
+    check(host, state, replace());
+
+    assertThat(rig.world.nowMillis() - beganMillis).isLessThan(OtherCopies.TIMEOUT_MILLIS);
+  }
+
+  private static CompletableFuture<?> stillStarting() {
+    return failedFuture(new WinnowException(SqlState.UNAVAILABLE, "the node is still starting"));
+  }
+
+  /** Where processors are short, a holder's repair thread waits about a second for each turn. */
+  @Test
+  void aJoinWaitsBehindABusyHoldersOtherWorkOnlyAFewTimes() {
+    fill(Form.SEGMENT);
+    leaver.kill();
+    LedgerState state = rig.world.await(older.ledger().read());
+    long beganMillis = rig.world.nowMillis();
+
+    check(withCalls((_, _, _) -> after(1_000)), state, replace());
+
+    KnownBug.shows(
+        "a turn for each file",
+        () ->
+            assertThat(rig.world.nowMillis() - beganMillis)
+                .as("360 rows were read with a turn for each file")
+                .isLessThan(4_000));
+  }
+
+  private CompletableFuture<?> after(long millis) {
+    CompletableFuture<Boolean> passed = new CompletableFuture<>();
+    rig.world.after(millis, () -> passed.complete(true));
+    return passed;
+  }
+
   /** A host whose calls time out unless they allow 8 s for each segment that is read. */
   private Host withSlowHolders() {
+    return withCalls(
+        (_, request, timeoutMillis) ->
+            request instanceof Vouch vouch && timeoutMillis < 8_000L * vouch.holding().rows() / 30
+                ? failedFuture(new TimeoutException())
+                : completedFuture(true));
+  }
+
+  /** A call is sent once its future is complete, or else fails with it. */
+  private interface Gate {
+    CompletableFuture<?> pass(int holder, Request<?> request, long timeoutMillis);
+  }
+
+  private Host withCalls(Gate gate) {
     Host host = older.host();
-    Network slow =
+    Network gated =
         Reflection.newProxy(
             Network.class,
-            (_, method, arguments) ->
-                arguments[1] instanceof Vouch vouch
-                        && (long) arguments[2] < 8_000L * vouch.holding().rows() / 30
-                    ? CompletableFuture.failedFuture(new TimeoutException())
-                    : method.invoke(host.network(), arguments));
+            (_, _, arguments) -> {
+              int holder = (int) arguments[0];
+              Request<?> request = (Request<?>) arguments[1];
+              long timeoutMillis = (long) arguments[2];
+              return gate.pass(holder, request, timeoutMillis)
+                  .thenCompose(_ -> host.network().call(holder, request, timeoutMillis));
+            });
     return Reflection.newProxy(
         Host.class,
         (_, method, arguments) ->
-            method.getName().equals("network") ? slow : method.invoke(host, arguments));
+            method.getName().equals("network") ? gated : method.invoke(host, arguments));
   }
 
   /** At the same place on each node, so that no copy can mend another. */
@@ -375,6 +549,11 @@ class RetirementTest {
 
   private MemberCommand entryFor(MemberCommand change) {
     LedgerState state = rig.world.await(older.ledger().read());
-    return rig.world.await(OtherCopies.secure(older.host(), state, change, acceptsDamage));
+    return check(older.host(), state, change);
+  }
+
+  private MemberCommand check(Host host, LedgerState state, MemberCommand change) {
+    Executor later = task -> rig.world.after(OtherCopies.ASKING_PAUSE_MILLIS, task);
+    return rig.world.await(OtherCopies.secure(host, later, state, change, acceptsDamage));
   }
 }

@@ -1,5 +1,7 @@
 package winnow.cluster.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.host.Request;
@@ -23,13 +26,15 @@ import winnow.base.host.Request;
  *
  * <p>All holders first say which files they have, so that a hopeless retirement is refused at once.
  * Then one copy of each is read through. Each holder reads one at a time, and another holder's copy
- * is read only if the first proves damaged.
+ * is read only if the first proves damaged. A holder that gives no answer, as while it starts, is
+ * asked again for as long as the others keep the check going, and then takes its share.
  */
 public final class OtherCopies {
   /**
    * Asks a holder which of these it has, once it has applied the entry {@code index}.
    *
-   * @param damagedToo whether a segment counts that is known to be damaged
+   * @param damagedToo whether a segment counts that is known to be damaged. If not, the asker has
+   *     the copies read before it relies on them.
    */
   public record Ask(List<Holding> holdings, long index, boolean damagedToo)
       implements Request<Shown> {}
@@ -38,8 +43,10 @@ public final class OtherCopies {
   public record Shown(List<Integer> positions) {}
 
   public static final long TIMEOUT_MILLIS = 10_000;
+  public static final long ASKING_PAUSE_MILLIS = 1_000;
 
   private final Host host;
+  private final Executor later;
   private final LedgerState state;
   private final MemberCommand change;
   private final boolean damagedToo;
@@ -54,10 +61,14 @@ public final class OtherCopies {
   private final Set<Holding> beingRead = new HashSet<>();
   private final Set<Integer> keepers = new TreeSet<>();
   private final CompletableFuture<MemberCommand> result = new CompletableFuture<>();
-  private int answers;
 
-  private OtherCopies(Host host, LedgerState state, MemberCommand change, boolean damagedToo) {
+  /** The holders whose first question has been answered, or has failed. */
+  private final Set<Integer> tried = new HashSet<>();
+
+  private OtherCopies(
+      Host host, Executor later, LedgerState state, MemberCommand change, boolean damagedToo) {
     this.host = host;
+    this.later = later;
     this.state = state;
     this.change = change;
     this.damagedToo = damagedToo;
@@ -80,22 +91,32 @@ public final class OtherCopies {
    * The entry that makes this change. Fails unless a holder that stays has a sound copy of each
    * extent of those whom it retires. That can take minutes, and ends if the result is canceled.
    *
+   * @param later runs each task after {@link #ASKING_PAUSE_MILLIS}
    * @param state from a linearizable read
    * @param damagedToo whether an operator settles for damaged segments, so that one without any
    *     sound copy does not keep its holders members for good
    */
   public static CompletableFuture<MemberCommand> secure(
-      Host host, LedgerState state, MemberCommand change, boolean damagedToo) {
-    OtherCopies search = new OtherCopies(host, state, change, damagedToo);
+      Host host, Executor later, LedgerState state, MemberCommand change, boolean damagedToo) {
+    OtherCopies search = new OtherCopies(host, later, state, change, damagedToo);
     search.advance();
-    long timeoutMillis = host.patience().millis(TIMEOUT_MILLIS);
-    search.questions.forEach(
-        (holder, holdings) ->
-            host.network()
-                .call(holder, new Ask(holdings, state.index(), damagedToo), timeoutMillis)
-                .exceptionally(_ -> new Shown(List.of()))
-                .thenAccept(shown -> search.noteShown(holder, holdings, shown)));
+    search.questions.keySet().forEach(search::ask);
     return search.result;
+  }
+
+  private void ask(int holder) {
+    List<Holding> asked = requireNonNull(questions.get(holder));
+    Ask ask = new Ask(asked, state.index(), damagedToo);
+    if (!result.isDone()) {
+      host.network()
+          .call(holder, ask, host.patience().millis(TIMEOUT_MILLIS))
+          .exceptionally(
+              _ -> {
+                later.execute(() -> ask(holder));
+                return new Shown(List.of());
+              })
+          .thenAccept(shown -> noteShown(holder, asked, shown));
+    }
   }
 
   private synchronized void noteShown(int holder, List<Holding> asked, Shown shown) {
@@ -108,7 +129,7 @@ public final class OtherCopies {
         unread.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(holding);
       }
     }
-    answers++;
+    tried.add(holder);
     advance();
   }
 
@@ -125,7 +146,7 @@ public final class OtherCopies {
     if (unshown.isEmpty() && !result.isDone()) {
       unread.forEach(this::readNext);
     }
-    if (answers == questions.size() && readers.isEmpty() && !result.isDone()) {
+    if (tried.size() == questions.size() && readers.isEmpty() && !result.isDone()) {
       Holding lacked = (unshown.isEmpty() ? unproven : unshown).iterator().next();
       result.completeExceptionally(LastCopies.refusal(state, lacked));
     }

@@ -17,7 +17,10 @@ import winnow.cluster.ledger.OtherCopies;
 import winnow.rows.store.FileId;
 import winnow.rows.store.Shelf;
 
-/** Says which copies this node really has, without reading them through. */
+/**
+ * Says which copies this node really has, without reading them through. A lot that the asker will
+ * have read anyway is shown unless it is known to be lacking, since its volumes are slow to get.
+ */
 final class Inventory {
   private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
 
@@ -67,9 +70,9 @@ final class Inventory {
         if (has(holding, damagedToo) || hasFrozen(holding, damagedToo)) {
           shown.add(i);
         }
-      } else if (archives.isWhole(holding)) {
+      } else if (damagedToo ? archives.isWhole(holding) : !archives.lacks(holding)) {
         shown.add(i);
-      } else if (damagedToo || !archives.lacks(holding)) {
+      } else if (damagedToo) {
         doubtfulLots.add(i);
       }
     }
@@ -77,7 +80,7 @@ final class Inventory {
             loop,
             doubtfulLots,
             position ->
-                lots.isSound(holdings.get(position), segment -> has(segment, damagedToo))
+                lots.isSound(holdings.get(position), segment -> has(segment, true))
                     .exceptionallyCompose(_ -> completedFuture(false))
                     .thenApplyAsync(whole -> whole && shown.add(position), loop))
         .thenApply(_ -> new OtherCopies.Shown(shown));

@@ -82,12 +82,14 @@ final class Lots {
         batch ->
             CompletableFuture.allOf(batch.stream().map(onSegment).toArray(CompletableFuture[]::new))
                 .handleAsync(note, loop);
+    LotSearch search = new LotSearch(archive, lot.extent());
     return eachVolume(
-            archive,
+            search.volumes(),
             (volume, coming) ->
                 coming
                     .thenComposeAsync(
                         list -> {
+                          search.note(list);
                           if (volume.lot() == lot.extent()) {
                             onVolume.accept(volume, list);
                           }
@@ -100,11 +102,11 @@ final class Lots {
 
   /** Runs the steps one after another, but fetches several volumes at once. */
   private CompletableFuture<Boolean> eachVolume(
-      Archive archive,
+      Iterable<Volume> wanted,
       BiFunction<Volume, CompletableFuture<SegmentList>, CompletableFuture<?>> step) {
     return Steps.each(
         loop,
-        Iterables.partition(archive.volumes(), VOLUMES_AT_ONCE),
+        Iterables.partition(wanted, VOLUMES_AT_ONCE),
         some ->
             Steps.each(
                 loop,

@@ -142,9 +142,11 @@ public final class MemberAdmission {
    */
   public static void serve(Host host, Executor on, Loop chores, Roster roster, Core core) {
     Replacements replacements = new Replacements(chores, Refusals.PATIENCE_MILLIS);
+    Executor later = task -> chores.after(OtherCopies.ASKING_PAUSE_MILLIS, task);
     BiFunction<LedgerState, MemberCommand.Join, CompletableFuture<MemberCommand>> check =
         (state, join) ->
-            replacements.await(join.identity(), () -> OtherCopies.secure(host, state, join, false));
+            replacements.await(
+                join.identity(), () -> OtherCopies.secure(host, later, state, join, false));
     Referrals referrals = new Referrals(host, roster);
     Replacer replacer =
         (hello, join) ->

@@ -1,6 +1,9 @@
 package winnow.door.session.definition;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
@@ -148,8 +151,10 @@ public final class Definitions {
     }
     MemberCommand retire = new MemberCommand.SetPhase(id, Member.Phase.RETIRED);
     LedgerState newest = WinnowException.await(node.ledger().read());
+    Executor later =
+        CompletableFuture.delayedExecutor(OtherCopies.ASKING_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
     return WinnowException.await(
-        OtherCopies.secure(node.host(), newest, retire, remove.acceptsDamage()));
+        OtherCopies.secure(node.host(), later, newest, retire, remove.acceptsDamage()));
   }
 
   private String tolerate(int nodes) {
