@@ -35,7 +35,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | C4 | [While one site was away, most votes gathered in another](votes-gather-in-one-site.md) | Mended | |
 | C5 | [Look-ups through a node hung as long as its disk did](look-ups-hang-with-own-disk.md)<br>[A query waited for its own node's hung disk, past its timeout](query-waits-for-its-own-disk.md) | Mended | |
 | C6 | [Overload kept acknowledged rows unreadable for over 5 s](overload-delays-readable-rows.md)<br>[A leader that was short of processor time delayed readable rows](slow-leader-delays-readable-rows.md) | Mended | |
-| C7 | [The watermark stood for minutes while a lost key index was rebuilt](lost-key-index-rebuilds-slowly.md)<br>[Nodes rehearsed while the key index was rebuilt](rehearsal-beside-a-rebuild.md)<br>[An emptied node took two minutes to join a cold cluster](emptied-node-joins-late.md) | Mended in part | The run on 40 nodes was not repeated, and `refound` is unchanged. |
+| C7 | [The watermark stood for minutes while a lost key index was rebuilt](lost-key-index-rebuilds-slowly.md)<br>[Nodes rehearsed while the key index was rebuilt](rehearsal-beside-a-rebuild.md)<br>[An emptied node took two minutes to join a cold cluster](emptied-node-joins-late.md) | Mended in part | A run on 40 nodes and 12 cores passed 29 faults and failed `refound`. Three stalls of that join were then mended, which cut a timed check from 99 s to 66 s. Each file still waits for the processor, and the run was not repeated. |
 | C8 | [Two lost appends got a table's writes refused](lost-appends-refuse-writes.md)<br>[On slow disks, a lost leader stops writes for over 15 s](slow-disks-replace-a-leader-late.md) | Mended in part | 24 s with syncs of 1 s |
 | C9 | [Reports queue for minutes after a large cluster restarts](reports-queue-after-a-restart.md) | Tried and failed | The attempts are from before 0.6.0. |
 | D1 | [What a load left out changed how it read the rest](load-reads-only-what-it-keeps.md)<br>[`--skip-footer` with `--where` dropped real rows](footer-takes-real-rows.md) | Mended | |
