@@ -9,6 +9,10 @@ A sum over those rows gave 300 for 150. Plain `GROUP BY`, `grouping()` and `DIST
 
 **Fix.** They are one value if the subquery is written alike, and the same is sought in it with the same operator. `ANY` of a computed array had the same mistake.
 
-**Cost.** None.
+**What the fix missed.** The tester of these fixes (a model) got 300 again by writing `watched.name` for `name` in one of the two places, and likewise with `EXISTS` and scalar subqueries.
+Such a repeat is now refused (`SubqueryShape`). Taking it for the key would need an exact comparison of bound subqueries, and a mistake in that would be a wrong answer.
+The same tester saw `> ANY` of a random array drawn once for all rows. That is refused too.
 
-**Test.** `RepeatedExpressionsTest.aTestOfASubquerysRowsIsOneValue` and `whatIsSought…` compare with PostgreSQL. Their cases failed without the fix, apart from that of the computed array, which was added with it.
+**Cost.** Those two refusals. A subquery that differs from a key's only in a detail, such as the kind of a join, is refused with them.
+
+**Test.** `RepeatedExpressionsTest.aTestOfASubquerysRowsIsOneValue` and `whatIsSought…` compare with PostgreSQL. Their cases failed without the fix, apart from that of the computed array, which was added with it. `aKeysSubquery…` and `aRandomArray…` show the refusals.

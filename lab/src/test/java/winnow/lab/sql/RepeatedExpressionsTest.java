@@ -160,6 +160,27 @@ class RepeatedExpressionsTest {
     KnownBug.shows("1||t", () -> assertSameAnswer(query));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "qty IN (SELECT @id FROM t u)",
+        "EXISTS (SELECT FROM t u WHERE @id = t.qty + 3)",
+        "(SELECT max(@id) FROM t u WHERE u.qty = t.qty)",
+        "CASE WHEN qty IN (SELECT @id FROM t u) THEN 'watched' END",
+      })
+  void aKeysSubqueryThatIsSpelledOtherwiseIsNotTakenForAnother(String key) throws SQLException {
+    String query =
+        "SELECT qty, %s, sum(amount) FROM t GROUP BY ROLLUP (qty, " + key.replace("@", "") + ")";
+
+    refused("0A000", db, query.formatted(key.replace("@", "u.")));
+    assertSameAnswer(query.formatted(key.replace("@id", "amount")));
+  }
+
+  @Test
+  void aRandomArrayIsNotDrawnOnceForAllRows() {
+    refused("0A000", db, "SELECT '1' > ANY (string_to_array(random()::int::text, ',')) FROM many");
+  }
+
   @Test
   void whatIsSoughtMayBeSpelledOtherwiseOrDiffer() throws SQLException {
     assertSameAnswer(

@@ -233,6 +233,10 @@ record ComparisonBinder(TermBinder terms) {
         Expr operand = Typing.isUntyped(sought) ? test.operands().getFirst() : sought;
         return Typing.equalsAnyOfArray(Typing.joinKey(operand, element, false).left(), text, casts);
       }
+      if (Typing.isVolatile(text) && Exprs.reads(text).isEmpty()) {
+        throw Tokens.unsupported(
+            "a random array that reads no column, other than in = ANY and <> ALL,");
+      }
       Block block = terms.block();
       Expr any =
           block.once(

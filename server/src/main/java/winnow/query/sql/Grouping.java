@@ -275,6 +275,25 @@ final class Grouping {
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
               .formatted(names.describe(ref)));
     }
+    refuseIfRespelled(expr);
     return expr.mapOperands(this::regroupOperand);
+  }
+
+  /** Computed anew, a key's subquery would have a value also in the sets that lack the key. */
+  private void refuseIfRespelled(Expr expr) {
+    Block.Wanted value = block.wanted(expr);
+    if (value == null || groupedBy.size() < 2) {
+      return;
+    }
+    for (Expr key : keys.keySet()) {
+      if (!Draws.holds(key, expr)
+          && !groupedBy.stream().allMatch(set -> set.contains(key))
+          && block.wantedBy(key).stream()
+              .anyMatch(own -> SubqueryShape.areAlike(own, value, ungrouped))) {
+        throw Tokens.unsupported(
+            "repeating a subquery of a grouping set's key in another spelling",
+            "Write it as in GROUP BY, or group by the output's number.");
+      }
+    }
   }
 }
