@@ -448,8 +448,11 @@ class FollowingJobsTest {
         "INSERT INTO seen VALUES (2, '2020-01-01'), (3, 'epoch'), (4, '2021-01-01 00:00:00.123456')");
 
     refused("22023", job, FOLLOW_EACH);
-    String byAge = "SELECT id FROM t, seen WHERE %s - arrival_time(t._seq) < %<s - at";
-    refused("22023", job, byAge.formatted("date '2100-01-01'"));
+    String day = "date '2100-01-01'";
+    refused(
+        "22023",
+        job,
+        "SELECT id FROM t, seen WHERE %s - arrival_time(t._seq) < %<s - at".formatted(day));
     assertThat(rows(job, FOLLOW_EACH + " AND job > 1")).hasSize(6);
   }
 
