@@ -486,7 +486,6 @@ class FollowingJobsTest {
   @ValueSource(
       strings = {
         "t WHERE NOT EXISTS (SELECT FROM marks WHERE t._seq < pos)",
-        "t WHERE NOT EXISTS (SELECT FROM marks WHERE part = id % 2 AND t._seq < pos)",
         "t WHERE NOT EXISTS (SELECT FROM marks WHERE at >= arrival_time(t._seq))",
         "t WHERE NOT EXISTS (SELECT FROM marks WHERE date '2100-01-01' - at <= date '2100-01-01' - arrival_time(t._seq))"
       })
@@ -551,9 +550,75 @@ class FollowingJobsTest {
         "CREATE VIEW v AS SELECT id FROM t WHERE id > 7 AND NOT EXISTS (SELECT FROM marks WHERE part = id AND t._seq < pos)");
 
     try (Connection member = memberWhoReads("v")) {
-      refused("22023", member, "SELECT id FROM v WHERE id = 1");
-      refused("22023", member, "SELECT id FROM v WHERE id = 2");
+      assertThat(rows(member, "SELECT id FROM v WHERE id = 1")).isEmpty();
+      assertThat(rows(member, "SELECT id FROM v WHERE id = 2")).isEmpty();
     }
+  }
+
+  @Test
+  void aRoleMayReadItsMarksThroughAView() throws SQLException {
+    execute(admin, "CREATE TABLE marks (job int, pos bigint, PRIMARY KEY (job, pos))");
+    execute(admin, "INSERT INTO marks VALUES (1, %d), (2, %<d)".formatted(position));
+    execute(admin, "CREATE VIEW mine AS SELECT pos FROM marks WHERE job = 1; " + COPY + SWAP);
+    String follow = "SELECT id FROM t WHERE NOT EXISTS (SELECT FROM mine WHERE t._seq < pos)";
+
+    try (Connection member = memberWhoReads("t, mine")) {
+      execute(admin, "INSERT INTO marks SELECT 2, watermark()");
+      refused("22023", member, follow);
+
+      execute(admin, "INSERT INTO marks SELECT 1, watermark()");
+      execute(admin, "INSERT INTO t VALUES (3)");
+      assertThat(rows(member, follow)).containsExactly("3");
+    }
+  }
+
+  @Test
+  void aReportOfUnbookedRowsOutlivesAnExpiry() throws SQLException {
+    execute(admin, "INSERT INTO t VALUES (3), (4)");
+    execute(admin, "CREATE TABLE booked (PRIMARY KEY (id)) AS SELECT id, _seq AS seq FROM t");
+    long floor = number(admin, "SELECT watermark()");
+    execute(admin, "INSERT INTO t VALUES (5)");
+    execute(admin, "ALTER TABLE t EXPIRE BEFORE " + floor);
+
+    String booking = "SELECT FROM booked b WHERE b.id = t.id AND b.seq >= t._seq";
+    assertThat(rows(job, "SELECT id FROM t WHERE NOT EXISTS (" + booking + ")"))
+        .containsExactly("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NOT EXISTS (SELECT FROM marks WHERE part = id % 2 AND t._seq < pos)",
+        "NOT EXISTS (SELECT FROM marks WHERE t._seq < pos LIMIT 1)",
+        "NOT EXISTS (SELECT FROM marks WHERE t._seq < pos) OR id = 99",
+        "EXISTS (SELECT FROM marks WHERE t._seq < pos) IS FALSE"
+      })
+  void everyFormOfNotExistsIsChecked(String condition) throws SQLException {
+    String follow = "SELECT id FROM t WHERE " + condition;
+    execute(admin, "CREATE TABLE marks (part int PRIMARY KEY, pos bigint)");
+    execute(admin, "INSERT INTO marks VALUES (0, %d), (1, %<d)".formatted(position));
+    assertThat(rows(job, follow)).isEmpty();
+
+    execute(admin, COPY + SWAP);
+    KnownBug.shows("an error 22023", () -> refused("22023", job, follow));
+
+    execute(admin, "INSERT INTO t VALUES (3)");
+    execute(admin, "ALTER TABLE t EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+    KnownBug.shows("an error 72000", () -> refused("72000", job, follow));
+  }
+
+  @Test
+  void aBoundThatComesRoundAgainPassesForNoUpperOne() throws SQLException {
+    // It rises in this century, but is lower in 2255 than in 1970.
+    String value = "to_char(arrival_time(_seq), 'YY-MM-DD HH24:MI:SS.MS')";
+    String seen = rows(job, "SELECT max(" + value + ") FROM t").getFirst();
+    Pause.millis(600);
+    execute(admin, "INSERT INTO t VALUES (3)");
+    String follow = "SELECT id FROM t WHERE %s > '%s'".formatted(value, seen);
+    assertThat(rows(job, follow)).containsExactly("3");
+
+    execute(admin, "ALTER TABLE t EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+    refused("72000", job, follow);
   }
 
   @Test

@@ -195,6 +195,19 @@ class BackupGuardsTest {
   }
 
   @Test
+  void aHistogramsBucketsMayReachIntoTheGapOfARestore() throws Exception {
+    create("");
+    insert("t", 1, 1);
+    run("backup", backup);
+    restoreIntoANewCluster();
+    String histogram = "SELECT count(*) FROM t JOIN %s b (low) ON _seq >= low AND _seq < low + 50";
+
+    assertThat(number(db, histogram.formatted("generate_series(0, 2000, 50)"))).isEqualTo(100);
+    String listed = histogram.formatted("(VALUES (0), (50), (100), (2000))");
+    KnownBug.shows("in a gap", () -> assertThat(number(db, listed)).isEqualTo(100));
+  }
+
+  @Test
   void aReportMayStartBetweenABackupAndItsRestore() throws Exception {
     String count = "SELECT count(*) FROM t WHERE ";
     String since = count + "arrival_time(_seq) > ";

@@ -23,6 +23,8 @@ record ArrivalBound(
   /** In the year 2255, and still exact in a double. */
   static final long LAST_MICROS = 1L << 53;
 
+  private static final Set<String> MONOTONIC = Set.of("arrival_time", "+", "-", "date_trunc");
+
   /** For a value that is the column itself. */
   ArrivalBound(boolean valueIsLow, boolean strict) {
     this(UnaryOperator.identity(), valueIsLow, strict, false);
@@ -37,9 +39,27 @@ record ArrivalBound(
         readsArrival || Plans.calls(step, Set.of("arrival_time")));
   }
 
-  /** Whether it keeps the early rows rather than the late ones, whatever the position is. */
+  /**
+   * Whether it is known to keep the early rows rather than the late ones, whatever the position is.
+   */
   Expr isUpper() {
-    return comparedAt(">", 0, valueAt(LAST_MICROS));
+    return isMonotonic(value.apply(new Expr.Ref(0, Type.INT8)))
+        ? comparedAt(">", 0, valueAt(LAST_MICROS))
+        : Expr.Literal.FALSE;
+  }
+
+  /** Only then do its values at two times tell its direction. A time of day comes round again. */
+  private static boolean isMonotonic(Expr expr) {
+    List<Expr> varying =
+        expr.operands().stream().filter(part -> !part.columns().isEmpty()).toList();
+    boolean keepsOrder =
+        switch (expr) {
+          case Expr.Call call -> MONOTONIC.contains(call.function());
+          case Expr.Cast cast -> cast.type().kind().isTime();
+          default -> false;
+        };
+    return expr instanceof Expr.Ref
+        || (keepsOrder && varying.size() == 1 && isMonotonic(varying.getFirst()));
   }
 
   /**

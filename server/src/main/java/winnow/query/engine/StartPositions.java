@@ -84,13 +84,20 @@ record StartPositions(Query query, boolean takesTimes) {
     if (found == 0) {
       Plans.scans(source).forEach(scan -> requirePositionKept(least, scan));
     }
-    for (Range<Long> stale : voided.stale()) {
+    for (Range<Long> stale : hasSeries(source) ? List.<Range<Long>>of() : voided.stale()) {
       if (found > 0 && found <= stale.lowerEndpoint() && voided.refusal(found) == null) {
         long later = firstNumber(leastAbove(starts, stale.lowerEndpoint()));
         found = stale.contains(later) ? later : found;
       }
     }
     return unlessHidden(found, source, voided);
+  }
+
+  /** A series gives a report's buckets, and some of those may lie in a stale range. */
+  private static boolean hasSeries(Plan source) {
+    return Plans.has(
+        source,
+        plan -> plan instanceof Plan.Expand rows && rows.function().equals("generate_series"));
   }
 
   private boolean isUpper(ArrivalBound test) {

@@ -2,7 +2,6 @@ package winnow.query.engine;
 
 import static winnow.query.engine.ColumnOrigins.readsRowNumber;
 import static winnow.query.engine.LowerBounds.OPEN;
-import static winnow.query.engine.LowerBounds.call;
 
 import java.util.List;
 import winnow.base.row.Kind;
@@ -19,14 +18,19 @@ import winnow.query.plan.Plan;
 final class UnmatchedRows {
   private UnmatchedRows() {}
 
-  /** Several terms cut holes, such as a report's that leaves some ranges out. */
+  /**
+   * Several terms cut holes, such as a report's that leaves some ranges out. A mark that a key
+   * picks may cover just one row, such as a trade's booking, so an old one shows no lag.
+   */
   static Start start(Plan.Join join) {
-    return join.residual().conjuncts().size() == 1 ? LowerBounds.of(join.residual(), false) : OPEN;
+    return join.keys().isEmpty() && join.residual().conjuncts().size() == 1
+        ? LowerBounds.of(join.residual(), false)
+        : OPEN;
   }
 
   /**
-   * One of its bounds, from the last position that each of the join's keys has. A time that a key
-   * picks is taken for that of an event, such as a trade's confirmation.
+   * One of its bounds, from the last position. Without keys, no condition enters the right side
+   * from outside, so its total tells a role no more than a scalar subquery would.
    *
    * @param value reads the left side
    * @param position reads the right side
@@ -35,17 +39,16 @@ final class UnmatchedRows {
     ArrivalBound test = bound.byArrival();
     Kind kind = position.type().kind();
     if (!readsRowNumber(join.left(), value)
-        || (test != null && !join.keys().isEmpty())
         || !(kind.isNumber() || kind.isTime() || kind == Kind.INTERVAL)) {
       return OPEN;
     }
-    List<Expr> keys = join.keys().stream().map(Plan.JoinKey::right).toList();
     String pick = test != null && test.valueIsLow() ? "min" : "max";
-    Plan groups =
+    Plan last =
         new Plan.Aggregate(
-            join.right(), keys, List.of(Typing.aggregate(pick, position)), Plan.Phase.COMPLETE);
-    Expr last = Expr.refs(groups.types()).getLast();
-    // A bare total would pass for a scalar subquery, which a role's conditions cannot have entered.
-    return bound.of(value, last, new Plan.Filter(groups, call("is not null", last)));
+            join.right(),
+            List.of(),
+            List.of(Typing.aggregate(pick, position)),
+            Plan.Phase.COMPLETE);
+    return bound.of(value, Expr.refs(last.types()).getFirst(), last);
   }
 }
