@@ -17,5 +17,8 @@ since an answer that depended on the hidden time would let the role probe it. `F
 Now the least number within each stale range is sought, which covers all. Times are checked from the earliest on, up to 64 rows, until one is an odd millisecond at which no row arrived.
 `FollowingJobsTest.aStaleTimeBeside…`, `aStaleNumberBeside…` and `BackupGuardsTest.theArrivalTimeOfARow…` failed before. On a replaced or restored table each time costs a search.
 
+**Buckets.** The second tester of the last fixes (a model) found that this refused a histogram of `_seq` after a restore. Of numbers from `generate_series`, only the least is checked again.
+Buckets from a table or a list look like jobs' positions, and stay refused: `BackupGuardsTest.aHistogramsBuckets…` is expected to fail for them.
+
 **Open.** A stale time behind such a millisecond, or behind 64 earlier rows, is not found. Checking every time was dropped: under steady load one in 250 is a row's by chance, so a report that joins a few hundred events would nearly always be refused.
 Its statement and its table can be the same as the job's. `FollowingJobsTest.soIsOneBesideATime…` is expected to fail.
