@@ -9,7 +9,9 @@ No run was left out. Every checked answer was right. None was made on the releas
 | | | Acknowledged to readable, at most, ms | 283, 454, 367 | 885, 553, 375 |
 | 3.5 million, `venue` | 16646ef1 | Rows readable within 5 s of due, % | 95.5, 100, 100 | 99.99, 100, 100 |
 | | | Acknowledged to readable, at most, ms | 143, 134, 157 | 372, 200, 308 |
-| 3 million, `random` | 2008c165 | See [the fix that cost the rate](bugs/overload-delays-readable-rows.md) | | |
+| 3 million, `random` | 31013ba5 | Rows readable within 5 s of due, % | 100, 100, 96.0 | 83.9, 100, 100 |
+| | | Acknowledged to readable, at most, ms | 202, 133, 179 | 477, 219, 213 |
+| The same | 2008c165 | See [the fix that cost the rate](bugs/overload-delays-readable-rows.md) | | |
 
-The host was busy in the first run of 0.6.0 of the first two loads.
+The host was busy in the first run of 0.6.0 of each of the first three.
 Processor time for a row is unchanged. The likely cause of the lower top rate is that a feed now waits for its verdicts before it sends more. That was not traced.
