@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import winnow.base.row.KeyEncoding;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Member;
@@ -69,6 +70,21 @@ class JudgingTest {
     assertThat(court.longestStallMillis()).isLessThan(500);
     court.world.member(3).start();
     court.verifyEveryCopyJudges(table);
+  }
+
+  /** Such a key may be larger than another node's heap has room for. */
+  @Test
+  void noNodeIsAskedForAKeyThatIsLongerThanAnyRows() {
+    Court court = new Court(4, 5);
+    long table = court.createTable("t");
+    List<String> longest = List.of("x".repeat(KeyEncoding.MAX_KEY_BYTES));
+    court.number(table, List.of(longest));
+    court.settle();
+    assertThat(court.found(court.world.member(1), table, longest)).isOne();
+    IntStream.rangeClosed(2, 5).forEach(node -> court.world.member(node).kill());
+
+    List<String> keys = IntStream.range(0, 40).mapToObj(n -> n + longest.getFirst()).toList();
+    assertThat(court.found(court.world.member(1), table, keys)).isZero();
   }
 
   @Test

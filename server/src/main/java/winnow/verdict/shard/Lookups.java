@@ -13,6 +13,7 @@ import winnow.base.host.Hedge;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
 import winnow.base.row.BytesColumn;
+import winnow.base.row.KeyEncoding;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -63,8 +64,11 @@ final class Lookups {
     KeyMap map = state.keyMap();
     Map<Integer, IntStream.Builder> rowsByRange = new TreeMap<>();
     for (int row = 0; row < keys.size(); row++) {
-      int range = map.indexAt(hash.place(table, keys, row));
-      rowsByRange.computeIfAbsent(range, _ -> IntStream.builder()).add(row);
+      // No row has a longer key, and one that is sent may not fit a smaller node's heap.
+      if (encoded.length(row) <= KeyEncoding.MAX_KEY_BYTES) {
+        int range = map.indexAt(hash.place(table, keys, row));
+        rowsByRange.computeIfAbsent(range, _ -> IntStream.builder()).add(row);
+      }
     }
     Winners all = none(keys.size(), sought);
     List<CompletableFuture<?>> ranges = new ArrayList<>();
