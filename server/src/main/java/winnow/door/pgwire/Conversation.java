@@ -30,6 +30,7 @@ final class Conversation {
   /** After an error in the extended protocol, messages are dropped up to the next Sync. */
   private boolean skipping;
 
+  private boolean betweenQueries;
   private boolean inString;
   private boolean moreStatements;
 
@@ -40,6 +41,7 @@ final class Conversation {
     this.in = in;
     this.out = out;
     in.beforeWaiting(() -> out.releaseUntil(pipe::hasInput));
+    out.beforeLastRelease(this::noteIfNothingQueued);
     answers = new Answers(session, pipe, in, out);
     extended = new ExtendedQuery(session, backend, in, out, answers);
     session.transaction().findLastStatementBy(this::isLastStatement);
@@ -60,6 +62,7 @@ final class Conversation {
       int type = in.next(session.idleLimitMillis());
       if ("Hdcf".indexOf(type) < 0) {
         pipe.setResting(false);
+        betweenQueries = false;
       }
       switch (type) {
         case 'X' -> {
@@ -165,6 +168,13 @@ final class Conversation {
     }
   }
 
+  /** Call it before an answer is sent, since the client's reply to it was not queued. */
+  private void noteIfNothingQueued() {
+    if (betweenQueries && !in.hasInput()) {
+      session.transaction().outage().forget();
+    }
+  }
+
   private void ready() {
     Map<String, String> settings = session.variables().all();
     if (settings != reported) {
@@ -178,9 +188,8 @@ final class Conversation {
       reported = settings;
     }
     pipe.requireNotExpelled();
-    if (!in.hasInput()) {
-      session.transaction().noteNothingQueued();
-    }
+    betweenQueries = true;
+    noteIfNothingQueued();
     backend.idle();
     out.ready(session.status());
     pipe.setResting(session.status() == Session.Status.IDLE);

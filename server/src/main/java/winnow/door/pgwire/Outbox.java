@@ -35,6 +35,8 @@ final class Outbox {
   /** Where the last whole message ends. A failure may have left part of another after it. */
   private int whole;
 
+  private Runnable beforeLastRelease = () -> {};
+
   /** How much has left, of a flush that was canceled. */
   private int sent;
 
@@ -87,6 +89,11 @@ final class Outbox {
   void hold(CompletableFuture<?> commit, String tag) {
     held.add(new Held(gone + whole, commit, tag));
     var _ = commit.whenComplete((_, _) -> pipe.wake());
+  }
+
+  /** Says what to do just before the last answer that was held back is sent. */
+  void beforeLastRelease(Runnable action) {
+    beforeLastRelease = action;
   }
 
   boolean isHolding() {
@@ -159,6 +166,9 @@ final class Outbox {
     }
     gone -= whole - copied;
     append(before, copied, before.length);
+    if (!isHolding()) {
+      beforeLastRelease.run();
+    }
   }
 
   private void append(byte[] messages, int from, int to) {

@@ -145,6 +145,19 @@ class PipeliningTest {
     assertThat(afterASlowWrite(1)).isEqualTo("CZCZCZ");
   }
 
+  @Test
+  void aWriteThatIsSentAfterAllAnswersGetsAWaitOfItsOwn() throws Exception {
+    send(insert("t", 1), insert("t", 2));
+    awaitWrites(2);
+    Thread.sleep(2_100);
+    node.leader = Network.NOBODY;
+    answers.complete(null);
+    assertThat(read(2)).isEqualTo("CZCZ");
+
+    send(insert("t", 3), insert("t", 4));
+    assertThat(read(2)).isEqualTo("CZCZ");
+  }
+
   private String afterASlowWrite(int leader) throws Exception {
     send(insert("t", 1), insert("u", 2), insert("t", 3));
     awaitWrites(1);

@@ -9,13 +9,13 @@ import winnow.door.session.Sessions;
  * Remembers that a session has just waited in vain for a leader. The statements that its client had
  * queued have waited as long, so they are refused at once, and not one wait after another.
  */
-final class KnownOutage {
+public final class KnownOutage {
   private static final long LONG_MILLIS = 2_000;
 
   private final Sessions node;
   private volatile long untilMillis = Long.MIN_VALUE;
 
-  KnownOutage(Sessions node) {
+  public KnownOutage(Sessions node) {
     this.node = node;
   }
 
@@ -34,8 +34,14 @@ final class KnownOutage {
     }
   }
 
-  void forget() {
+  /** Says that the client has no statement queued, so that its next gets a wait of its own. */
+  public void forget() {
     untilMillis = Long.MIN_VALUE;
+  }
+
+  /** For a connection that has one session after another. */
+  public void takeOver(KnownOutage earlier) {
+    untilMillis = earlier.untilMillis;
   }
 
   /** Call it before anything is sent, since its error says that nothing was stored. */

@@ -78,9 +78,9 @@ final class PipelinedWrites {
       }
       outage.refuseWhileItLasts();
       long startMillis = node.host().nowMillis();
-      CompletableFuture<Long> answer = write.start(whole);
-      CompletableFuture<Long> ended =
-          answer.exceptionally(_ -> 0L).whenComplete((_, _) -> outage.noteWriteSince(startMillis));
+      CompletableFuture<Long> answer =
+          write.start(whole).whenComplete((_, _) -> outage.noteWriteSince(startMillis));
+      CompletableFuture<Long> ended = answer.exceptionally(_ -> 0L);
       var _ = ended.thenRun(memory::close);
       sent.add(new Sent(ended, cost));
       table = tableId;

@@ -145,9 +145,8 @@ public final class Transaction {
     return state;
   }
 
-  /** Says that the client has no statement queued, so that its next gets a wait of its own. */
-  public void noteNothingQueued() {
-    outage.forget();
+  public KnownOutage outage() {
+    return outage;
   }
 
   /** Sees to it that this node knows the tables and roles as of the transaction's start. */
