@@ -42,6 +42,7 @@ final class Exchange implements AutoCloseable {
   private boolean awaitsContinue;
   private boolean keepAlive;
   private boolean streaming;
+  private boolean followed;
   private Runnable beforeEnd = () -> {};
 
   Exchange(Pipe pipe, HttpRequest request) {
@@ -186,6 +187,9 @@ final class Exchange implements AutoCloseable {
   void finish(HttpResponseStatus status, String type) {
     pipe.awaitSent(0);
     beforeEnd.run();
+    boolean seesAllSent =
+        pipe.channel().config().isAutoRead() && (bodyEnded || pipe.hasInput(LastHttpContent.class));
+    followed = !seesAllSent || pipe.hasInput(HttpRequest.class);
     if (streaming) {
       pipe.send(new DefaultLastHttpContent(taken()));
       return;
@@ -194,6 +198,11 @@ final class Exchange implements AutoCloseable {
     HttpResponse whole = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, taken());
     HttpUtil.setContentLength(whole, length);
     pipe.send(describe(whole, type));
+  }
+
+  /** Whether the client may have sent its next request before this one was answered. */
+  boolean wasFollowed() {
+    return followed;
   }
 
   /** Lets the connection serve more requests, if the client wants that. */

@@ -34,6 +34,7 @@ import winnow.door.session.backend.Backend;
 import winnow.door.session.role.ShownLabels;
 import winnow.door.session.socket.Door;
 import winnow.door.session.socket.Pipe;
+import winnow.door.session.transaction.KnownOutage;
 
 /** The front door for HTTP: rows, queries, health, metrics and the console. */
 public final class HttpServer implements Door.Protocol {
@@ -83,13 +84,14 @@ public final class HttpServer implements Door.Protocol {
   @Override
   public void converse(Pipe pipe) {
     RequestGuard guard = new RequestGuard(node, tls != null);
+    KnownOutage outage = new KnownOutage(node);
     for (boolean open = true; open; ) {
       pipe.setResting(true);
       HttpRequest request = (HttpRequest) pipe.take(IDLE_MILLIS);
       pipe.setResting(false);
       try (Exchange exchange = new Exchange(pipe, request)) {
         try {
-          route(pipe, guard, exchange);
+          route(pipe, guard, outage, exchange);
         } catch (WinnowException error) {
           if (error.state().equals(Pipe.CLOSED)) {
             return;
@@ -100,6 +102,9 @@ public final class HttpServer implements Door.Protocol {
           }
           fail(exchange, status(error.state().code()), error);
         }
+        if (!exchange.wasFollowed()) {
+          outage.forget();
+        }
         open = exchange.drain();
       } finally {
         ReferenceCountUtil.release(request);
@@ -107,7 +112,7 @@ public final class HttpServer implements Door.Protocol {
     }
   }
 
-  private void route(Pipe pipe, RequestGuard guard, Exchange exchange) {
+  private void route(Pipe pipe, RequestGuard guard, KnownOutage outage, Exchange exchange) {
     Url url = Url.of(exchange.request());
     guard.checkOrigin(exchange);
     switch (url.route()) {
@@ -117,12 +122,13 @@ public final class HttpServer implements Door.Protocol {
         Session.Login login = guard.login(exchange);
         pipe.admit();
         exchange.keepAlive();
-        routeLoggedIn(pipe, login, url, exchange);
+        routeLoggedIn(pipe, outage, login, url, exchange);
       }
     }
   }
 
-  private void routeLoggedIn(Pipe pipe, Session.Login login, Url url, Exchange exchange) {
+  private void routeLoggedIn(
+      Pipe pipe, KnownOutage outage, Session.Login login, Url url, Exchange exchange) {
     Matcher rows = ROWS.matcher(url.route());
     switch (url.route()) {
       case "GET /" -> resource(exchange, "console.html", "text/html");
@@ -141,6 +147,7 @@ public final class HttpServer implements Door.Protocol {
       case "POST /query" ->
           inSession(
               pipe,
+              outage,
               exchange,
               login,
               url.route(),
@@ -149,6 +156,7 @@ public final class HttpServer implements Door.Protocol {
       case String _ when rows.matches() ->
           inSession(
               pipe,
+              outage,
               exchange,
               login,
               url.route(),
@@ -169,6 +177,7 @@ public final class HttpServer implements Door.Protocol {
 
   private void inSession(
       Pipe pipe,
+      KnownOutage outage,
       Exchange exchange,
       Session.Login login,
       String route,
@@ -180,7 +189,13 @@ public final class HttpServer implements Door.Protocol {
       // The client's next request must not find this one counted against its role's limit.
       exchange.beforeEnd(backend::close);
       backend.begin(route.getBytes(UTF_8));
-      backend.serve(() -> session.run(() -> work.accept(session, notices)));
+      KnownOutage ofSession = session.transaction().outage();
+      ofSession.takeOver(outage);
+      try {
+        backend.serve(() -> session.run(() -> work.accept(session, notices)));
+      } finally {
+        outage.takeOver(ofSession);
+      }
     }
   }
 

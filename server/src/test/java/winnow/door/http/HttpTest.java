@@ -22,6 +22,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.Logs;
+import winnow.base.host.Network;
 import winnow.base.net.Credentials;
 import winnow.base.net.Secrets;
 import winnow.door.session.LoneNode;
@@ -60,6 +63,32 @@ class HttpTest {
     client.close();
     door.close();
     node.close();
+  }
+
+  /** A real ledger takes 4 s to refuse each read. */
+  @Test
+  void pipelinedRequestsWaitOnlyOnceForAMajority() throws Exception {
+    node.cutOff = true;
+    node.leader = Network.NOBODY;
+    node.reads.set(0);
+    node.beforeRead = () -> LockSupport.parkNanos(300_000_000);
+    String head = "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: %s\r\n";
+    String query = head.formatted("/query", "text/plain") + "Content-Length: 7\r\n\r\nTABLE t";
+    String upload = head.formatted(ROWS, JSON_LINES) + "Content-Length: 7\r\n\r\n{\"k\":5}";
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), door.port());
+        Scanner answers = new Scanner(socket.getInputStream(), UTF_8)) {
+      int batches = 0;
+      for (List<String> batch :
+          List.of(List.of(query, upload, query, upload), List.of(upload), List.of(query))) {
+        socket.getOutputStream().write(String.join("", batch).getBytes(UTF_8));
+        for (String _ : batch) {
+          assertThat(answers.findWithinHorizon("HTTP/1.1 \\d{3}", 0)).endsWith("503");
+        }
+        assertThat(node.reads).hasValue(++batches);
+      }
+    }
+    assertThat(node.rows()).isEmpty();
   }
 
   @Test

@@ -95,6 +95,9 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
 
   public volatile int leader = 1;
 
+  /** Runs as each linearizable read begins. */
+  public volatile Runnable beforeRead = () -> {};
+
   /** The number of writes after which all fail. */
   public volatile int writesAllowed = Integer.MAX_VALUE;
 
@@ -324,6 +327,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   @Override
   public CompletableFuture<LedgerState> read() {
     reads.incrementAndGet();
+    beforeRead.run();
     if (cutOff) {
       return CompletableFuture.failedFuture(
           new WinnowException(SqlState.UNAVAILABLE, "no majority"));

@@ -130,6 +130,11 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     return !arrived.isEmpty();
   }
 
+  /** Whether such a message has arrived, and has not been taken. */
+  public boolean hasInput(Class<?> kind) {
+    return arrived.stream().anyMatch(kind::isInstance);
+  }
+
   /** Says how to learn how much the connection's unfinished queries hold. */
   public void weighBy(LongSupplier heldBytes) {
     queryBytes = heldBytes;
