@@ -150,6 +150,9 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [After a short pause, the former leader refused every read and write](paused-leader-never-serves-again.md) | Mended | |
 | New | [A short pause freed the rows that a running read kept](paused-reader-loses-expired-rows.md) | Mended | |
 | New | [Without a majority, pipelined statements were refused 4 s apart](pipelined-refusals-add-up.md) | Mended | |
+| New | [Without a majority, pipelined HTTP requests were refused 4 s apart](pipelined-http-refusals-add-up.md) | Mended | |
+| New | [After a leader's freeze, a new batch was refused without a wait](refused-without-a-wait.md) | Mended | |
+| New | [A look-up of a huge key through a large node could end a small one](look-up-of-a-huge-key.md) | Mended | |
 | New | [The check of positions told a role of rows that its view hides](position-check-reads-hidden-rows.md) | Mended | |
 | New | [Without a majority, queued writes were refused a few at a time](queued-writes-refused-late.md) | Mended | |
 | New | [A replaced view made valid reads fail](replaced-view-refuses-valid-reads.md) | Mended | |
