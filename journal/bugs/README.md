@@ -69,7 +69,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Every call through an asyncpg pool failed after it had committed](asyncpg-pool-fails.md) | Mended | |
 | New | [A follower whose position was a spent key's row got no rows and no error](follower-position-is-a-spent-key.md) | Mended in part | A missing key that a role seeks through a view is refused. No fix. |
 | New | [A nearly full node refused ordinary statements](full-node-refuses-small-statements.md) | Mended | |
-| New | [An implied test was taken for a grouping key](implied-test-taken-for-a-key.md) | Mended in part | `= ANY` of one element, as a whole output |
+| New | [An implied test was taken for a grouping key](implied-test-taken-for-a-key.md) | Mended | |
 | New | [A lower bound on the time of day of arrival missed expired rows](cyclic-bound-passes-for-an-upper-one.md) | Mended | |
 | New | [A job that was written with `NOT EXISTS` saw rows again, or missed them](not-exists-hides-a-position.md) | Mended in part | Marks by key: tried and failed. `LIMIT`, `OR` and `IS FALSE`: not tried. |
 | New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | Only the least of several joined times is checked. Not tried. |

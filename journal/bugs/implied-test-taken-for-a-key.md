@@ -11,8 +11,8 @@ Comparing 22 forms showed the same for `NOT IN`, `NOT LIKE`, `NOT BETWEEN`, `!~`
 
 **Not taken.** Refusing every use of such a key would refuse `CASE WHEN a = 1` too. The right answer needs a mark on implied tests that the planner's rules ignore. That was not tried.
 
-**What is left.** A whole output that is restated as the key, such as `a = ANY (ARRAY[1])`. Refusing it would refuse the key itself as an output, since the two are equal by then.
+**A whole output** can be restated as the key too, as `a = ANY (ARRAY[1])` is. The first fix left that, since the two are equal by then. Now a query that has such an `ANY` is refused for either.
 
 **Cost.** A written `NOT` of such a key is refused too, although it was right. So is computing with the key if an aggregate or `WHERE` implies the same test.
 
-**Tests.** `RepeatedExpressionsTest.anImpliedTestIsNotTaken…`, of whose forms nine were seen to differ from PostgreSQL before. `anyOfOneElement…` is expected to fail.
+**Tests.** `RepeatedExpressionsTest.anImpliedTestIsNotTaken…`, of whose forms nine were seen to differ from PostgreSQL before. `anyOfOneElement…` failed before the second fix.

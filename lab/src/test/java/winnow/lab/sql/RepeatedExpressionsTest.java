@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.lab.oracle.Postgres;
 import winnow.node.EmbeddedNode;
 
@@ -154,10 +153,14 @@ class RepeatedExpressionsTest {
     assertSameAnswer(BESIDE_ITS_COLUMN.formatted(key, "count(" + output + ")"));
   }
 
-  @Test
-  void anyOfOneElementIsNotTakenForAKey() {
-    String query = BESIDE_ITS_COLUMN.formatted("qty = 1", "qty = ANY (ARRAY[1])");
-    KnownBug.shows("1||t", () -> assertSameAnswer(query));
+  @ParameterizedTest
+  @ValueSource(strings = {"=", ">"})
+  void anyOfOneElementIsNotTakenForAKey(String operator) throws SQLException {
+    String key = "qty " + operator + " 1";
+    String output = "qty " + operator + " ANY (ARRAY[1])";
+
+    refused("0A000", db, BESIDE_ITS_COLUMN.formatted(key, output));
+    assertSameAnswer("SELECT %s, %s FROM t GROUP BY qty, %1$s, ROLLUP (d)".formatted(key, output));
   }
 
   @ParameterizedTest

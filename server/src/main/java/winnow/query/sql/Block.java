@@ -67,6 +67,7 @@ final class Block {
   private final Map<String, Term.Window> windows;
   private final Set<Expr> arrayLengths = new LinkedHashSet<>();
   private final List<Expr> impliedTests = new ArrayList<>();
+  private final List<Expr> impliedWholes = new ArrayList<>();
   private final Draws draws;
   private @Nullable Ref rowFunction;
 
@@ -145,6 +146,16 @@ final class Block {
   Expr implied(Expr test) {
     impliedTests.add(test);
     return test;
+  }
+
+  /** The same for one that may be a whole output, like {@code a = 1} for {@code ANY} of just 1. */
+  Expr impliedWhole(Expr test) {
+    impliedWholes.add(test);
+    return implied(test);
+  }
+
+  boolean mayBeImpliedWhole(Expr test) {
+    return impliedWholes.contains(test);
   }
 
   /** Whether this is {@link #implied}, or is joined into such a test by AND, OR and NOT. */

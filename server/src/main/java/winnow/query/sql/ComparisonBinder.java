@@ -180,7 +180,7 @@ record ComparisonBinder(TermBinder terms) {
     if (Typing.isVolatile(sought) && elements.size() > 1 && !(any instanceof Expr.In)) {
       throw Tokens.unsupported("a random value before ANY or ALL, other than = ANY of constants,");
     }
-    return withImpliedParts(any);
+    return elements.size() == 1 ? terms.block().impliedWhole(any) : withImpliedParts(any);
   }
 
   private Expr anyRow(List<Expr> left, String operator, boolean negated, Term.Subquery subquery) {

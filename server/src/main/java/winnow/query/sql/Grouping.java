@@ -196,7 +196,7 @@ final class Grouping {
     return switch (place) {
       case ITEM -> {
         Ref key = use(Typing.typed(expr));
-        yield key != null ? key : regroupOperand(expr);
+        yield key != null && !block.mayBeImpliedWhole(expr) ? key : regroupOperand(expr);
       }
       case OPERAND -> regroupOperand(expr);
       case SUBQUERY -> regroupInSubquery(expr);
