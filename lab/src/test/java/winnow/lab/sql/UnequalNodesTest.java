@@ -12,6 +12,8 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +66,21 @@ class UnequalNodesTest {
                 large,
                 "SELECT count(*) FROM ours a JOIN ours b USING (id) WHERE b.amount <= 450000"))
         .isEqualTo(450_000);
+  }
+
+  @Test
+  void aLongValueIsNotCopiedIntoEachOfManyKeys() throws SQLException {
+    execute(large, "CREATE TABLE pairs (a text, b int, PRIMARY KEY (a, b))");
+    execute(large, "INSERT INTO pairs VALUES (repeat('x', 8000), 7), ('y', 7)");
+    String list =
+        IntStream.range(0, 60_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+    String query =
+        "SELECT count(*) FROM pairs WHERE a = repeat('x', 8000) AND b = ANY ('{" + list + "}')";
+
+    assertThat(number(large, query)).isOne();
+    try (Connection small = cluster.connect(1)) {
+      assertThat(number(small, query)).isOne();
+    }
   }
 
   @Test

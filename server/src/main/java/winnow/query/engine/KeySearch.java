@@ -18,6 +18,7 @@ import winnow.rows.segment.Condition;
 /** Recognises scans that the key index can answer. */
 final class KeySearch {
   private static final int MAX_KEYS = 1 << 16;
+  private static final long MAX_BYTES = 8 << 20;
 
   private KeySearch() {}
 
@@ -54,11 +55,19 @@ final class KeySearch {
       }
       choices.add(values);
     }
+    double keyBytes = choices.stream().mapToDouble(KeySearch::meanBytes).sum();
+    if (keys > 1 && keyBytes * (double) keys > MAX_BYTES) {
+      return null;
+    }
     if (latest) {
       strides[choices.size()] = 1;
       choices.add(LongColumn.of(0));
     }
     return KeyEncoding.encode(combinations(choices, strides, (int) keys));
+  }
+
+  private static double meanBytes(Column values) {
+    return (double) values.sizeBytes() / Math.max(1, values.size());
   }
 
   static @Nullable Column fewestValues(Pushdown pushdown, int column) {
