@@ -190,3 +190,5 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Materialized views kept the groups of 0.6.0 after the upgrade](views-keep-groups-of-0.6.0.md) | Mended | |
 | New | [A standby that had waited dropped the backup's times](waiting-standby-drops-restored-times.md) | Mended | |
 | New | [Parallel loads of wide rows waited for each other's memory](wide-copies-wait-for-each-other.md) | Mended | |
+| New | [Parallel restores of wide rows end a small node](parallel-restores-fill-the-heap.md) | Not reached | |
+| New | [On a nearly full node, stalled INSERTs hold up other feeds](stalled-inserts-hold-up-a-full-node.md) | Not reached | |
