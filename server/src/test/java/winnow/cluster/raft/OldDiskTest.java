@@ -149,9 +149,11 @@ class OldDiskTest {
       long version = version(restored);
       restored.stop();
       restored.restore(old);
+      List<Path> oldSnapshots = restored.files("snapshot.");
       restored.start();
       assertThat(version(restored)).isEqualTo(version);
-      await("a snapshot", () -> !restored.files("snapshot.").isEmpty());
+      await("a new snapshot", () -> !oldSnapshots.containsAll(restored.files("snapshot.")));
+      await("a current log", restored::isCurrent);
 
       cluster.others(restored).getFirst().stop();
       assertThat(write(restored, 1)).isGreaterThan(version);
