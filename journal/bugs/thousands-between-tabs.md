@@ -11,3 +11,5 @@
 **Cost.** A file with such dates, and only numbers such as `1.250` that do mean a fraction, needs `--decimal-mark .`.
 
 **Tests.** `FileReadingTest.aPointIsNotAssumedBesideDates…` failed before. `aLonePointBetweenTabs…` is expected to fail.
+
+**What the fix missed.** It looked only at columns of dates. The tester of the last file fixes (a model) stored 13.75 for 13,750 with the dates in a text column, a skipped one, or a table that the load made. Now any cell counts.

@@ -1,6 +1,7 @@
 package winnow.tools.files;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -65,11 +66,11 @@ final class RowEncoder {
             && source.field().type().kind().isNumber()
             && !Numbers.isNumber(line.given()[source.cell()])) {
           numbers.learn(value.strip());
-        } else if (value != null
-            && source.field().type().kind().isTime()
-            && Dates.hasPoints(value.strip())) {
-          numbers.doubtPoint();
         }
+      }
+      if (Arrays.stream(line.cells())
+          .anyMatch(cell -> cell != null && Dates.hasPoints(cell.strip()))) {
+        numbers.doubtPoint();
       }
     }
   }

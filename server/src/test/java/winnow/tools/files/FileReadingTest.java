@@ -246,6 +246,9 @@ class FileReadingTest {
     String order = "--date-order=dmy";
     assertThatThrownBy(() -> read(table, write(german), order))
         .hasMessageContaining("thousands separator");
+    Table datesAsText = table(Type.TEXT, Type.TEXT, Type.numeric(10, 3));
+    assertThatThrownBy(() -> read(datesAsText, write(german), ""))
+        .hasMessageContaining("thousands separator");
     assertThat(read(table, write(german + "y\t\t2,5"), order)).startsWith("x|2026-01-31|1250\n");
     assertThat(read(table, write(german + "y\t\t2.5"), order)).startsWith("x|2026-01-31|1.250\n");
     assertThat(read(table, write(TABS + "x\t31/01/2026\t1.250"), order))
