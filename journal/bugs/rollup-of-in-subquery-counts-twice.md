@@ -13,6 +13,7 @@ A sum over those rows gave 300 for 150. Plain `GROUP BY`, `grouping()` and `DIST
 Such a repeat is now refused (`SubqueryShape`). Taking it for the key would need an exact comparison of bound subqueries, and a mistake in that would be a wrong answer.
 The same tester saw `> ANY` of a random array drawn once for all rows. That is refused too.
 
-**Cost.** Those two refusals. A subquery that differs from a key's only in a detail, such as the kind of a join, is refused with them.
+**Cost.** Those two refusals. A subquery that differs from a key's only in a detail, such as a window's frame, is refused with them.
+At first `DESC` and `DISTINCT` were such details, as the tester of the last SQL fixes (a model) found (`aSubqueryThatDiffersInADetail…`).
 
 **Test.** `RepeatedExpressionsTest.aTestOfASubquerysRowsIsOneValue` and `whatIsSought…` compare with PostgreSQL. Their cases failed without the fix, apart from that of the computed array, which was added with it. `aKeysSubquery…` and `aRandomArray…` show the refusals.

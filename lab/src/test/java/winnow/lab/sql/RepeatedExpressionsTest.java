@@ -179,6 +179,21 @@ class RepeatedExpressionsTest {
     assertSameAnswer(query.formatted(key.replace("@id", "amount")));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "(SELECT id FROM t u WHERE u.qty = t.qty ORDER BY id @ LIMIT 1); ASC; DESC",
+        "(SELECT count(@ account) FROM t u WHERE u.qty = t.qty); ALL; DISTINCT",
+        "qty IN (SELECT count(*) FROM t u @ JOIN t v ON v.id = u.id + 3); INNER; LEFT",
+      })
+  void aSubqueryThatDiffersInADetailIsAnother(String subquery, String inKey, String inOutput)
+      throws SQLException {
+    assertSameAnswer(
+        "SELECT qty, %s, sum(amount) FROM t GROUP BY ROLLUP (qty, %s)"
+            .formatted(subquery.replace("@", inOutput), subquery.replace("@", inKey)));
+  }
+
   @Test
   void aRandomArrayIsNotDrawnOnceForAllRows() {
     refused("0A000", db, "SELECT '1' > ANY (string_to_array(random()::int::text, ',')) FROM many");

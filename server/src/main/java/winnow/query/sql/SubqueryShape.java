@@ -7,11 +7,12 @@ import java.util.List;
 import java.util.Map;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Expr.Ref;
+import winnow.query.plan.SortKey;
 import winnow.query.sql.rel.Rel;
 
 /**
  * Tells whether two subqueries may be one, however their names were spelled. It leaves out some
- * details, such as the kind of a join, so equal shapes justify only a refusal.
+ * details, such as a window's frame, so equal shapes justify only a refusal.
  */
 final class SubqueryShape {
   private final BitSet outer;
@@ -45,12 +46,22 @@ final class SubqueryShape {
 
   private void add(Rel rel) {
     rel.inputs().forEach(this::add);
-    parts.add(rel instanceof Rel.Scan scan ? List.of(scan.table(), scan.mode()) : rel.getClass());
-    if (rel instanceof Rel.Aggregate groups) {
-      groups.calls().forEach(call -> parts.add(call.value().function()));
-    }
+    parts.add(List.of(rel.getClass(), details(rel)));
     rel.exprs().forEach(expr -> parts.add(plain(expr)));
     rel.outputs().forEach(variable -> parts.add(plain(variable)));
+  }
+
+  private static List<?> details(Rel rel) {
+    return switch (rel) {
+      case Rel.Scan scan -> List.of(scan.table(), scan.mode());
+      case Rel.Join join -> List.of(join.kind());
+      case Rel.Sort sort -> SortKey.map(sort.keys(), _ -> Expr.Literal.TRUE);
+      case Rel.Aggregate groups ->
+          groups.calls().stream()
+              .map(call -> List.of(call.value().function(), call.value().distinct()))
+              .toList();
+      default -> List.of();
+    };
   }
 
   private Expr plain(Expr expr) {
