@@ -176,6 +176,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Small spills filled a disk that had no room for them](small-spills-pass-the-limit.md) | Mended | |
 | New | [A look-up of live rows was refused as if they had expired](look-up-refused-as-expired.md) | Mended | |
 | New | [A look-up of many keys with one long part was refused for memory](composite-keys-multiply.md) | Mended | |
+| New | [A test stopped a voter before the restored one counted again](restored-voter-test-stopped-too-early.md) | Mended | |
 | New | [Spools could fill a disk](spools-eat-the-reserve.md) | Mended | |
 | New | [A stop was allowed while the other two sites could not reach each other](stop-allowed-across-a-cut-link.md) | Mended | |
 | New | [A stop was allowed that ended the writes of a node beyond a cut](stop-forgets-a-node-beyond-a-cut.md) | Mended | |

@@ -4,7 +4,7 @@
 
 **Cause.** If no number shows the decimal mark, a point is assumed. Of a file's form, only semicolons cast doubt on that.
 
-**Fix.** So does a date such as `31.01.2026` in a column of dates or times, among the rows from which the mark is told.
+**Fix.** So does a date such as `31.01.2026` among the rows from which the mark is told.
 
 **What is left.** A file with neither. Its bytes are those of an export of `numeric(10,3)` with values below 1,000, which must load again. Refusing both was not tried, for that reason.
 
