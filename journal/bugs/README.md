@@ -72,7 +72,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [An implied test was taken for a grouping key](implied-test-taken-for-a-key.md) | Mended | |
 | New | [A lower bound on the time of day of arrival missed expired rows](cyclic-bound-passes-for-an-upper-one.md) | Mended | |
 | New | [A job that was written with `NOT EXISTS` saw rows again, or missed them](not-exists-hides-a-position.md) | Mended in part | Marks by key: tried and failed. `LIMIT`, `OR` and `IS FALSE`: not tried. |
-| New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | Only the least of several joined times is checked. Not tried. |
+| New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | The later ones of many joined times. Checking them all refuses ordinary reports. |
 | New | [A report on a table's last rows is refused after a swap or a restore](last-rows-report-is-refused.md) | Mended in part | A start that a filter picks. No fix. |
 | New | [`where=grade=A+` in a URL kept `A` and left out `A+`](plus-trimmed-from-where.md) | Mended | |
 | New | [A node refused key ranges for which an expiry had made room](refusal-outlasts-expiry.md) | Mended | |
@@ -88,7 +88,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [After the clocks were ahead, times are unknown until they get there again](times-unknown-after-clocks-were-ahead.md) | Tried and failed | A fix is left to try. |
 | New | [A whole restore showed forgotten keys again at the backup's watermark](restore-revives-forgotten-keys.md) | Mended in part | The read is refused, where the old cluster answered. Not tried. |
 | New | [Parquet's and Avro's times of day became different texts](parquet-time-of-day-spelling.md) | Mended in part | Keys that are stored in the old spelling. No fix. |
-| New | [A standby whose view was replaced refuses a whole restore](standby-with-a-replaced-view.md) | Not reached | |
+| New | [A standby whose view was replaced refuses a whole restore](standby-with-a-replaced-view.md) | Tried and failed | |
 | New | [A filter on arrival turned off the check of an expired position](arrival-filter-excuses-a-position.md) | Mended | |
 | New | [`verify` called a sound table wrong if it was renamed during the audit](audit-loses-a-renamed-table.md) | Mended | |
 | New | [`verify` could call a table wrong that was dropped during the audit](audit-of-a-dropped-table.md) | Mended | |
@@ -177,6 +177,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A look-up of live rows was refused as if they had expired](look-up-refused-as-expired.md) | Mended | |
 | New | [A look-up of many keys with one long part was refused for memory](composite-keys-multiply.md) | Mended | |
 | New | [A test stopped a voter before the restored one counted again](restored-voter-test-stopped-too-early.md) | Mended | |
+| New | [A node that lagged gave no rows and no error for a spent position](lagging-node-misses-a-spent-position.md) | Mended | |
 | New | [Spools could fill a disk](spools-eat-the-reserve.md) | Mended | |
 | New | [A stop was allowed while the other two sites could not reach each other](stop-allowed-across-a-cut-link.md) | Mended | |
 | New | [A stop was allowed that ended the writes of a node beyond a cut](stop-forgets-a-node-beyond-a-cut.md) | Mended | |

@@ -1,6 +1,7 @@
 package winnow.cluster.ledger;
 
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,163 +84,88 @@ public record Member(
   }
 
   Member at(Place changed) {
-    return new Member(
-        id,
-        identity,
-        changed,
-        phase,
-        up,
-        writable,
-        voter,
-        lagging,
-        restarting,
-        diskBroken,
-        lack,
-        heapBytes);
+    return edited(next -> next.place = changed);
   }
 
   Member in(Phase changed) {
-    return new Member(
-        id,
-        identity,
-        place,
-        changed,
-        up,
-        writable,
-        voter,
-        lagging,
-        restarting,
-        diskBroken,
-        lack,
-        heapBytes);
+    return edited(next -> next.phase = changed);
   }
 
   Member withUp(boolean changed) {
-    return new Member(
-        id,
-        identity,
-        place,
-        phase,
-        changed,
-        writable,
-        voter,
-        lagging,
-        restarting,
-        diskBroken,
-        lack,
-        heapBytes);
+    return edited(next -> next.up = changed);
   }
 
   Member withWritable(boolean changed) {
-    return new Member(
-        id,
-        identity,
-        place,
-        phase,
-        up,
-        changed,
-        voter,
-        lagging,
-        restarting,
-        diskBroken,
-        lack,
-        heapBytes);
+    return edited(next -> next.writable = changed);
   }
 
   Member withVote(boolean changed) {
-    return new Member(
-        id,
-        identity,
-        place,
-        phase,
-        up,
-        writable,
-        changed,
-        lagging,
-        restarting,
-        diskBroken,
-        lack,
-        heapBytes);
+    return edited(next -> next.voter = changed);
   }
 
   Member withLagging(@Nullable LagCause changed) {
-    return new Member(
-        id,
-        identity,
-        place,
-        phase,
-        up,
-        writable,
-        voter,
-        changed,
-        restarting,
-        diskBroken,
-        lack,
-        heapBytes);
+    return edited(next -> next.lagging = changed);
   }
 
   Member withRestarting(boolean changed) {
-    return new Member(
-        id,
-        identity,
-        place,
-        phase,
-        up,
-        writable,
-        voter,
-        lagging,
-        changed,
-        diskBroken,
-        lack,
-        heapBytes);
+    return edited(next -> next.restarting = changed);
   }
 
   Member withDiskBroken(boolean changed) {
-    return new Member(
-        id,
-        identity,
-        place,
-        phase,
-        up,
-        writable,
-        voter,
-        lagging,
-        restarting,
-        changed,
-        lack,
-        heapBytes);
+    return edited(next -> next.diskBroken = changed);
   }
 
   Member withLack(@Nullable Lack changed) {
-    return new Member(
-        id,
-        identity,
-        place,
-        phase,
-        up,
-        writable,
-        voter,
-        lagging,
-        restarting,
-        diskBroken,
-        changed,
-        heapBytes);
+    return edited(next -> next.lack = changed);
   }
 
   Member withHeap(long changed) {
+    return edited(next -> next.heapBytes = changed);
+  }
+
+  private Member edited(Consumer<Draft> edit) {
+    Draft next = new Draft(this);
+    edit.accept(next);
     return new Member(
         id,
         identity,
-        place,
-        phase,
-        up,
-        writable,
-        voter,
-        lagging,
-        restarting,
-        diskBroken,
-        lack,
-        changed);
+        next.place,
+        next.phase,
+        next.up,
+        next.writable,
+        next.voter,
+        next.lagging,
+        next.restarting,
+        next.diskBroken,
+        next.lack,
+        next.heapBytes);
+  }
+
+  /** The parts that can change. */
+  private static final class Draft {
+    Place place;
+    Phase phase;
+    boolean up;
+    boolean writable;
+    boolean voter;
+    @Nullable LagCause lagging;
+    boolean restarting;
+    boolean diskBroken;
+    @Nullable Lack lack;
+    long heapBytes;
+
+    Draft(Member old) {
+      place = old.place;
+      phase = old.phase;
+      up = old.up;
+      writable = old.writable;
+      voter = old.voter;
+      lagging = old.lagging;
+      restarting = old.restarting;
+      diskBroken = old.diskBroken;
+      lack = old.lack;
+      heapBytes = old.heapBytes;
+    }
   }
 
   public boolean hasRoomFor(Lack wanted) {
