@@ -4,7 +4,7 @@
   <parent>
     <groupId>winnow</groupId>
     <artifactId>winnow</artifactId>
-    <version>0.7.0-SNAPSHOT</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>winnow-server</artifactId>
 

@@ -7,31 +7,35 @@ import static winnow.released.ReleasedFiles.RELEASED;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
+import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
-/** Release 0.6.0 kept versions, materialized views, expired rows and closed periods. */
+/** Releases since 0.6.0 kept versions, materialized views, expired rows and closed periods. */
 class ReleasedPeriodsTest {
-  private static final String ARCHIVE = "0.6.0.tar.gz";
+  static final List<String> ARCHIVES = List.of("0.6.0.tar.gz", "0.7.0.tar.gz");
 
   @TempDir Path dir;
 
-  @Test
+  @ParameterizedTest
+  @FieldSource("ARCHIVES")
   @Timeout(300)
-  void theFolderKeepsItsLatestRowsExpiredKeysAndClosedPeriods() throws Exception {
-    ReleasedFiles.unpack(RELEASED.resolve(ARCHIVE), dir);
+  void theFolderKeepsItsLatestRowsExpiredKeysAndClosedPeriods(String archive) throws Exception {
+    ReleasedFiles.unpack(RELEASED.resolve(archive), dir);
     try (ProcessCluster cluster = ProcessCluster.start(dir, 3)) {
       check(cluster);
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @FieldSource("ARCHIVES")
   @Timeout(300)
-  void theBackupRestoresThem() throws Exception {
-    ReleasedFiles.unpack(BACKUPS.resolve(ARCHIVE), dir);
+  void theBackupRestoresThem(String archive) throws Exception {
+    ReleasedFiles.unpack(BACKUPS.resolve(archive), dir);
     try (ProcessCluster node = ProcessCluster.start(dir.resolve("new"), 1)) {
       node.winnow("restore", dir.resolve("backup").toString(), "--url=" + node.endpoints().url());
       check(node);
