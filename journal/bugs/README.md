@@ -172,6 +172,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [The wait for a second verdict stopped clusters with a healthy majority](second-copy-holds-the-watermark.md) | Mended | |
 | New | [Shards waited for keys that no holder would send](shards-wait-for-withheld-keys.md) | Mended | |
 | New | [`WorkerTest` let real threads into the simulator](shuffle-test-raced-the-simulator.md) | Mended | |
+| New | [A read of the latest rows takes half a minute to be refused](latest-read-slow-to-refuse.md) | Not reached | |
 | New | [A disk whose reads are slow sets the pace of scans](slow-reads-hold-a-scan.md) | Not reached | |
 | New | [Small spills filled a disk that had no room for them](small-spills-pass-the-limit.md) | Mended | |
 | New | [A look-up of live rows was refused as if they had expired](look-up-refused-as-expired.md) | Mended | |

@@ -3,8 +3,10 @@ package winnow.query.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -26,29 +29,18 @@ class UnreachableKeysTest {
           .mapToObj(String::valueOf)
           .collect(Collectors.joining(",", "SELECT * FROM t WHERE id IN (", ")"));
 
+  private final int port = ProcessCluster.freePort(7);
+
   @Test
   void readersOfKeysWhoseShardIsDownAreRefusedTogetherAndNotInTurn(@TempDir Path folder)
       throws Exception {
-    int port = ProcessCluster.freePort(7);
-    try (ProcessCluster cluster = new ProcessCluster(folder, 7, port, Map.of());
+    try (ProcessCluster cluster = start(folder);
         ExecutorService threads = Executors.newCachedThreadPool()) {
-      cluster.winnow(
-          "cluster",
-          "up",
-          "--nodes=7",
-          "--tolerate=1",
-          "--memory=512m",
-          "--dir=" + folder,
-          "--port=" + port,
-          "--set=judge.replaceAfterMillis=600000");
       try (Connection sql = cluster.connect(0)) {
         Sql.execute(sql, "CREATE TABLE t (id int PRIMARY KEY)");
         Sql.execute(sql, "INSERT INTO t SELECT generate_series(1, 100)");
         assertThat(Sql.rows(sql, BY_KEYS)).hasSize(100);
-        cluster.kill(
-            Sql.rows(sql, "SELECT split_part(sql, ':', 2) FROM sys.nodes WHERE NOT voter").stream()
-                .mapToInt(each -> Integer.parseInt(each) - port)
-                .toArray());
+        cluster.kill(nonVoters(sql).toArray());
       }
 
       List<Future<Throwable>> refusals = new ArrayList<>();
@@ -66,5 +58,35 @@ class UnreachableKeysTest {
         assertThat(refusal.get()).hasMessageContaining("cannot look up the key");
       }
     }
+  }
+
+  @Test
+  void aReadOfTheLatestRowsIsRefusedInTimeIfShardsAreSilent(@TempDir Path folder) throws Exception {
+    try (ProcessCluster cluster = start(folder);
+        Connection sql = cluster.connect(0)) {
+      Sql.execute(
+          sql, "CREATE TABLE t (id int, v int, PRIMARY KEY (id, v)) WITH (version_column = v)");
+      Sql.execute(sql, "INSERT INTO t SELECT mod(n, 10000), n FROM generate_series(1, 20000) n");
+      nonVoters(sql).forEach(cluster::pause);
+      Sql.execute(sql, "SET statement_timeout = '15s'");
+      assertThat(Sql.number(sql, "SELECT min(v + 1) FROM t")).isEqualTo(2);
+
+      Throwable refusal = catchThrowable(() -> Sql.rows(sql, "SELECT min(v + 1) FROM latest.t"));
+
+      KnownBug.shows(
+          "statement timeout",
+          () -> assertThat(refusal).hasMessageContaining("cannot look up the key"));
+    }
+  }
+
+  private ProcessCluster start(Path folder) throws IOException {
+    return new ProcessCluster(folder, 7, port, Map.of())
+        .up("512m", List.of("judge.replaceAfterMillis=600000"), "--tolerate=1");
+  }
+
+  /** Together they have all copies of some keys. */
+  private IntStream nonVoters(Connection sql) throws SQLException {
+    return Sql.rows(sql, "SELECT split_part(sql, ':', 2) FROM sys.nodes WHERE NOT voter").stream()
+        .mapToInt(each -> Integer.parseInt(each) - port);
   }
 }
