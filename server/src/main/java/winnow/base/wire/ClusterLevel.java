@@ -20,7 +20,7 @@ public final class ClusterLevel {
 
   /** At which this release can run. Raise it with anything that the last release could not read. */
   public static int highest() {
-    return 2;
+    return 3;
   }
 
   /** In a process that is no node, it is this release's. */
