@@ -17,14 +17,21 @@ public final class KnownBug {
    * @param symptom a part of the failure's message that no other failure would have
    */
   public static void shows(String symptom, Executable promise) {
+    expectFailure(
+        symptom,
+        promise,
+        "This known bug no longer shows. Make its check a plain test, and update the README.");
+  }
+
+  static void expectFailure(String symptom, Executable check, String ifItPasses) {
     try {
-      promise.execute();
+      check.execute();
     } catch (Throwable failure) {
       if (!String.valueOf(failure.getMessage()).contains(symptom)) {
         fail("The check failed, but not with \"" + symptom + "\"", failure);
       }
       return;
     }
-    fail("This known bug no longer shows. Make its check a plain test, and update the README.");
+    fail(ifItPasses);
   }
 }

@@ -9,6 +9,7 @@ import winnow.lab.oracle.OracleCommand;
 import winnow.lab.promises.Promises;
 import winnow.lab.storm.StormCommand;
 import winnow.sim.Simulate;
+import winnow.tools.cli.LocalPaths;
 
 /** The commands that measure and test Winnow. */
 @Command(
@@ -29,6 +30,9 @@ public final class Lab {
 
   public static void main(String[] arguments) {
     System.exit(
-        new CommandLine(new Lab()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+        new CommandLine(new Lab())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionStrategy(LocalPaths::checkAndRun)
+            .execute(arguments));
   }
 }

@@ -13,13 +13,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
+import winnow.StatedLimit;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
-/** Voters that have gone back in time must refuse a read, or show every acknowledged row. */
+/** The limit that docs/tolerance.md states for whole machines that go back in time. */
 @Timeout(240)
 class RestoredVotersTest {
   private static final String OLD_ANSWER = "but could not find the following elements:\n  [\"2\"]";
@@ -28,7 +28,7 @@ class RestoredVotersTest {
   @TempDir Path images;
 
   @Test
-  void aMachineRestoredFromBeforeTheClusterGrewHidesNoRow() throws Exception {
+  void aMachineRestoredFromBeforeTheClusterGrewServesItsOldHistory() throws Exception {
     int port = ProcessCluster.freePort(3);
     try (ProcessCluster cluster = new ProcessCluster(dir, 3, port, Map.of())) {
       cluster.winnow(
@@ -50,12 +50,12 @@ class RestoredVotersTest {
       Files.writeString(options, optionsWhenAlone);
       cluster.start(0);
 
-      KnownBug.shows(OLD_ANSWER, () -> checkRefusedOrWhole(cluster));
+      StatedLimit.shows(OLD_ANSWER, () -> checkRefusedOrWhole(cluster));
     }
   }
 
   @Test
-  void twoRestoredVotersOfThreeHideNoRowThatTheThirdMissed() throws Exception {
+  void twoRestoredVotersOfThreeLoseARowThatTheThirdMissed() throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, 3)) {
       storeFirstRow(cluster);
       cluster.kill(2);
@@ -71,7 +71,7 @@ class RestoredVotersTest {
       copyMachine(1, images, dir);
       cluster.up("768m", List.of());
 
-      KnownBug.shows(OLD_ANSWER, () -> checkRefusedOrWhole(cluster));
+      StatedLimit.shows(OLD_ANSWER, () -> checkRefusedOrWhole(cluster));
     }
   }
 

@@ -74,6 +74,7 @@ public final class Main {
     return winnow
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(LocalPaths::checkAndRun)
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               command.getErr().println("winnow: " + describe(failure));

@@ -86,7 +86,8 @@ public final class NodeJvm {
     }
     words.addAll(
         List.of(
-            "-XX:+UseCompactObjectHeaders",
+            // JDK 25.0.3 spoils some string copies with compact headers (JDK-8380060).
+            "-XX:-UseCompactObjectHeaders",
             // Or loading the classes would cause two full collections as the first load arrives.
             "-XX:MetaspaceSize=256m",
             "-XX:+ExitOnOutOfMemoryError",

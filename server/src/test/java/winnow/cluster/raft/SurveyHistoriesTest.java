@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
+import winnow.StatedLimit;
 import winnow.cluster.raft.LogStatus.Trust;
 import winnow.cluster.raft.ModelCluster.Flaw;
 import winnow.cluster.raft.ModelCluster.Scenario;
@@ -227,11 +227,12 @@ class SurveyHistoriesTest {
     }
 
     @Test
-    void aMachineThatWasSavedWhileItsVoterRanLosesNoEntry() {
+    void aMachineThatWasSavedWhileItsVoterRanCanLoseAnEntry() {
       String commit = "2 stands; 2 gets the vote of 1; 2 wins; 2 appends to 1";
       String rival = "3 adds an entry; 3 appends to 1";
       Optional<String> breach = ModelSearch.replayAfterResume(anythingAmong(THREE), commit, rival);
-      KnownBug.shows("two entries are committed at one index", () -> assertThat(breach).isEmpty());
+      StatedLimit.shows(
+          "two entries are committed at one index", () -> assertThat(breach).isEmpty());
     }
 
     @Test

@@ -1,0 +1,1 @@
+../../../../../lab/src/test/java/winnow/StatedLimit.java
