@@ -163,12 +163,12 @@ class LoneCopyTest {
     trades.number(3);
     awaitVerdicts();
 
-    court.indexesOn(lone).forEach(BadMemory::spoilLastSupersession);
+    List<KeyIndex> indexes = court.indexesOn(lone);
 
-    List<String> superseded = trades.superseded();
-    KnownBug.shows(
-        "superseded rows",
-        () -> assertThat(superseded).as("superseded rows").hasSameElementsAs(trades.keys(1, 2)));
+    indexes.forEach(BadMemory::spoilLastSupersession);
+
+    assertThat(trades.superseded()).containsExactlyInAnyOrderElementsOf(trades.keys(1, 2));
+    assertThat(court.indexesOn(lone).containsAll(indexes)).as("none was rebuilt").isFalse();
   }
 
   /** A table with versions, and some of its trades that fall in the first range. */

@@ -24,6 +24,10 @@ import winnow.base.host.DiskFile;
  * </pre>
  *
  * The header is big-endian, and the other numbers are unsigned LEB128.
+ *
+ * <p>Copies compare their records only once, with the verdict, and a read then asks one copy. So a
+ * record is under a checksum from before it enters the buffer: a running one while its page is
+ * open, and then the page's.
  */
 final class SupersessionLog implements AutoCloseable {
   private static final int PAGE_BYTES = 1024;
@@ -48,6 +52,8 @@ final class SupersessionLog implements AutoCloseable {
   private int writtenPages;
   private int end;
   private long lastCause;
+  private final byte[] record = new byte[MAX_RECORD_BYTES];
+  private final CRC32C openRecords = new CRC32C();
 
   SupersessionLog(Disk disk, String name, PageSalts salts) {
     this.disk = disk;
@@ -82,10 +88,12 @@ final class SupersessionLog implements AutoCloseable {
     if (end == 0 || end % PAGE_BYTES + MAX_RECORD_BYTES >= PAGE_BYTES) {
       beginPage();
     }
-    int at = putNumber(buffer, putNumber(buffer, end, cause - lastCause), table);
-    at = putNumber(buffer, putNumber(buffer, at, cause - superseded.seq()), superseded.extent());
-    end = putNumber(buffer, at, superseded.offset());
-    ByteBuffer.wrap(buffer).putChar(end - end % PAGE_BYTES + LENGTH_AT, (char) (end % PAGE_BYTES));
+    int at = putNumber(record, putNumber(record, 0, cause - lastCause), table);
+    at = putNumber(record, putNumber(record, at, cause - superseded.seq()), superseded.extent());
+    int length = putNumber(record, at, superseded.offset());
+    openRecords.update(record, 0, length);
+    System.arraycopy(record, 0, buffer, end, length);
+    end += length;
     lastCause = cause;
     causesEnd = cause + 1;
   }
@@ -94,9 +102,7 @@ final class SupersessionLog implements AutoCloseable {
   synchronized int flush() {
     int pages = bufferedPages();
     if (pages > 0) {
-      for (int i = 0; i < pages; i++) {
-        ByteBuffer.wrap(buffer).putInt(i * PAGE_BYTES, checksum(buffer, i, writtenPages + i));
-      }
+      sealOpenPage(buffer, pages - 1);
       DiskFile open = Objects.requireNonNullElseGet(file, () -> disk.create(name));
       file = open;
       open.write(position(writtenPages), buffer, 0, pages * PAGE_BYTES);
@@ -161,9 +167,28 @@ final class SupersessionLog implements AutoCloseable {
       buffer = new byte[BUFFER_PAGES * PAGE_BYTES];
     } else if (bufferedPages() == BUFFER_PAGES) {
       flush();
+    } else if (end > 0) {
+      sealOpenPage(buffer, bufferedPages() - 1);
     }
     end = bufferedPages() * PAGE_BYTES + HEADER_BYTES;
     lastCause = 0;
+    openRecords.reset();
+  }
+
+  /**
+   * Gives the open page, or a copy of it, its header. The records are checked after their new
+   * checksum is taken, so that there is no moment at which neither checksum covers them.
+   */
+  private void sealOpenPage(byte[] pages, int place) {
+    int start = place * PAGE_BYTES;
+    int length = end % PAGE_BYTES;
+    ByteBuffer header = ByteBuffer.wrap(pages).putChar(start + LENGTH_AT, (char) length);
+    header.putInt(start, checksum(pages, place, pages() - 1));
+    CRC32C found = new CRC32C();
+    found.update(pages, start + HEADER_BYTES, length - HEADER_BYTES);
+    if (found.getValue() != openRecords.getValue() || header.getChar(start + LENGTH_AT) != length) {
+      throw Damage.inMemory("record of superseded rows");
+    }
   }
 
   private int bufferedPages() {
@@ -174,17 +199,24 @@ final class SupersessionLog implements AutoCloseable {
     return writtenPages + bufferedPages();
   }
 
-  /** Copies one page or more, of so many that exist, and counts them. */
+  /** Copies and checks one page or more, of so many that exist, and counts them. */
   private int load(int first, int most, byte[] into) {
-    int count;
+    int count = most;
+    boolean isWritten;
     synchronized (this) {
-      if (first >= writtenPages) {
+      isWritten = first < writtenPages;
+      if (isWritten) {
+        count = Math.min(most, writtenPages - first);
+      } else {
         System.arraycopy(buffer, (first - writtenPages) * PAGE_BYTES, into, 0, most * PAGE_BYTES);
-        return most;
+        if (first + most == pages()) {
+          sealOpenPage(into, most - 1);
+        }
       }
-      count = Math.min(most, writtenPages - first);
     }
-    Objects.requireNonNull(file).read(position(first), into, 0, count * PAGE_BYTES);
+    if (isWritten) {
+      Objects.requireNonNull(file).read(position(first), into, 0, count * PAGE_BYTES);
+    }
     for (int i = 0; i < count; i++) {
       if (ByteBuffer.wrap(into).getInt(i * PAGE_BYTES) != checksum(into, i, first + i)) {
         throw Damage.in(name, "page " + (first + i) + " fails its checksum");

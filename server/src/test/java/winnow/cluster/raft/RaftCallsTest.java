@@ -1,16 +1,20 @@
 package winnow.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
@@ -79,6 +83,28 @@ class RaftCallsTest {
     assertVoters(FOUR, new LogEnd(2, 4));
     restart();
     assertVoters(FOUR, new LogEnd(2, 4));
+  }
+
+  /** Ratis ignores the I/O error (RATIS-2902), and fails only at the entry that follows the cut. */
+  @Test
+  void anAppendWhoseCutFailsOnDiskIsNotAcknowledged() throws IOException {
+    append(1, new LogEnd(1, 0), changes(1, 1, 3));
+    Path log;
+    try (Stream<Path> files = Files.walk(path)) {
+      log = files.filter(file -> file.endsWith("log_inprogress_0")).findAny().orElseThrow();
+    }
+    Path aside = Files.move(log, path.resolve("aside"));
+    Files.createDirectory(log);
+
+    assertThatIOException().isThrownBy(() -> append(2, new LogEnd(1, 1), changes(2, 2, 4)));
+    assertThat(server.trouble()).isNotNull();
+
+    Files.move(aside, log, StandardCopyOption.REPLACE_EXISTING);
+    restart();
+    assertThat(server.end()).isIn(new LogEnd(1, 1), new LogEnd(1, 3));
+    append(2, new LogEnd(1, 1), changes(2, 2, 4));
+    restart();
+    assertVoters(THREE, new LogEnd(2, 4));
   }
 
   @Test
