@@ -8,6 +8,6 @@
 
 **Fix.** That rule is undone. The row does not say which subscription wrote it, and to pass over one's own message is worse than to store an earlier one.
 
-**Since then,** such a row is [refused with an error](kafka-retry-mixes-subscriptions.md), and only if the subscription had a predecessor.
+**Since then,** a subscription that may have had a predecessor [must be told where its rows begin](kafka-retry-mixes-subscriptions.md).
 
 **Test.** `OldSubscriptionsTest.aRetryTakesItsOwnMessageFromBelowItsStart`.

@@ -11,10 +11,10 @@
 **Tests.** `PartialLoadsTest.aColumnThatGoesUnfed…` and `aFieldThatIsRenamedHalfway…`, `MadeTablesTest`, `FieldsPageTest.aSubscriptionRejectsARenamedField…`.
 
 **Cost.** One row cannot tell a rename from an absent field beside an unwanted one, so such feeds need `?` or `unknown_fields skip`. Several of the project's own tests did.
-A subscription that 0.6.0 may have run keeps `skip`, or it could begin to reject every message.
 
-**Why that stays open.** `{"ref":1,"amt":5}` for a table with `amount` is either a rename, or an ordinary message of a feed that has no amounts and an unwanted field. 0.6.0 stored no option
-that tells the two apart. An upgrade must not stop the second feed, so no rule on the message serves both. `FeedDefaultsTest.anUpgradedSubscription…` shows it.
+**Older subscriptions.** `{"ref":1,"amt":5}` for a table with `amount` is either a rename, or an ordinary message of a feed that has no amounts and an unwanted field. 0.6.0 stored no option
+that tells the two apart, and 0.7.0 stored NULL. Now such a subscription waits at that message, with no offset committed, until an admin names the column or says `unknown_fields skip`.
+A sound feed of that kind is delayed once, and must be attended to within Kafka's retention. To refuse `FINALIZE` would not help clusters that are past it.
 
 **An attempt that was undone** (cc32cec0). The defaults followed the cluster's level, since a rejected message can be tried again. The tester of the feed fixes (a model) showed that sound feeds then had every message rejected
-from `FINALIZE UPGRADE` on, which has no way back, and that messages of 1 MiB or more are never retried. `OldSubscriptionsTest.aRunningSubscriptionGoesOn…` guards against that.
+from `FINALIZE UPGRADE` on, which has no way back, and that messages of 1 MiB or more are never retried. `OldSubscriptionsTest.aRunningSubscriptionWaitsOnly…` guards against that.

@@ -219,6 +219,27 @@ class KafkaMessagesTest {
         "0|t");
   }
 
+  @Test
+  void aMessageThatARegistrysRuleHasTransformedIsRejected() throws Exception {
+    List<String> rules =
+        List.of(
+            "domainRules TRANSFORM WRITEREAD ENCRYPT",
+            "encodingRules TRANSFORM WRITEREAD ENCRYPT_PAYLOAD",
+            "domainRules TRANSFORM READ CEL_FIELD",
+            "domainRules TRANSFORM WRITE CEL_FIELD",
+            "domainRules CONDITION WRITEREAD CEL",
+            "migrationRules TRANSFORM UPGRADE JSONATA");
+    subscribe("ruled", 1, registryOptions);
+    for (int id = 0; id < rules.size(); id++) {
+      String[] rule = rules.get(id).split(" ", -1);
+      registry.register(20 + id, "JSON", "{}");
+      registry.addRule(20 + id, rule[0], rule[1], rule[2], rule[3]);
+      send("ruled", 0, framed(20 + id, ("{\"id\":" + id + ",\"amount\":1}").getBytes(UTF_8)));
+    }
+    await("SELECT count(*), min(id) FROM ruled", "3|3");
+    await("SELECT count(*) FROM ruled_rejected WHERE error LIKE '%encrypt or transform%'", "3");
+  }
+
   private static void awaitStatus(String name, String part) throws Exception {
     KafkaTest.await(
         () -> {

@@ -1,6 +1,7 @@
 package winnow.lab.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -108,12 +109,9 @@ class OldSubscriptionsTest {
   void aRetryTakesNoMessageOfAnEarlierSubscription() throws Exception {
     try (Connection db = unfinalized.connect(0)) {
       succeedOneThatRejected(db, "again");
-      retry(db, "again");
+      retryOnceTold(db, "again", watermark(db), 0);
       assertThat(idsUpTo(db, "again", 2)).containsExactly("2");
-      assertThat(rows(db, "SELECT error FROM again_retried"))
-          .singleElement()
-          .asString()
-          .contains("start_offset that covers it");
+      assertThat(rows(db, "SELECT error FROM again_retried")).isEmpty();
     }
   }
 
@@ -131,11 +129,11 @@ class OldSubscriptionsTest {
       subscribe(db, "reborn", "consumers 1");
       assertThat(idsUpTo(db, "reborn", 2)).containsExactly("2");
 
-      retry(db, "reborn");
+      retryOnceTold(db, "reborn", watermark(db), 0);
 
       List<String> stored = rows(db, "SELECT id FROM reborn ORDER BY id");
       execute(db, "DROP SUBSCRIPTION reborn");
-      KnownBug.shows("not expected:\n  [\"1\"]", () -> assertThat(stored).containsExactly("2"));
+      assertThat(stored).containsExactly("2");
     }
   }
 
@@ -151,7 +149,7 @@ class OldSubscriptionsTest {
       // Under 0.6.0, to read the message again would add no row either.
       subscribe(db, "twice", "enabled false");
 
-      retry(db, "twice");
+      retryOnceTold(db, "twice", 0, watermark(db));
 
       assertThat(rows(db, "SELECT id FROM twice")).containsExactly("1");
     }
@@ -165,10 +163,10 @@ class OldSubscriptionsTest {
       execute(db, "DROP TABLE redone");
       subscribe(db, "redone", "enabled false");
 
-      for (int round = 0; round < 2; round++) {
-        retryAfter060(node, db, "redone");
-        assertThat(rows(db, "SELECT id FROM raw.redone")).containsExactly("1");
-      }
+      retryAfter060(node, db, "redone");
+      assertThat(rows(db, "SELECT id FROM raw.redone")).containsExactly("1");
+      retry(db, "redone");
+      assertThat(rows(db, "SELECT id FROM raw.redone")).containsExactly("1");
       execute(db, "DROP SUBSCRIPTION redone");
     }
   }
@@ -188,14 +186,13 @@ class OldSubscriptionsTest {
 
       List<String> taken = rows(db, "SELECT id FROM older");
       execute(db, "DROP SUBSCRIPTION moved");
-      KnownBug.shows(
-          "retried rows", () -> assertThat(taken).as("retried rows").containsExactly("1"));
+      assertThat(taken).containsExactly("1");
     }
   }
 
   @Test
   @Order(Integer.MAX_VALUE)
-  void aRunningSubscriptionGoesOnAsItWasWhenTheUpgradeIsFinalized() throws Exception {
+  void aRunningSubscriptionWaitsOnlyAtAFieldThatMayHaveBeenRenamed() throws Exception {
     try (Connection db = unfinalized.connect(0)) {
       broker.createTopic("lax", 1);
       execute(db, "CREATE TABLE lax (id int PRIMARY KEY, amount int)");
@@ -203,7 +200,7 @@ class OldSubscriptionsTest {
           db,
           "CREATE SUBSCRIPTION lax CONNECTION '%s' TOPIC 'lax' INTO lax WITH (map 'id = ref', consumers 1)"
               .formatted(broker.plain));
-      send("lax", "{\"ref\":1,\"amt\":5}", "{\"ref\":\"002\",\"amount\":5}");
+      send("lax", "{\"ref\":1,\"amount\":5,\"memo\":0}", "{\"ref\":\"002\",\"amount\":5}");
       assertThat(idsUpTo(db, "lax", 2)).containsExactly("1", "2");
 
       execute(db, "ALTER CLUSTER FINALIZE UPGRADE");
@@ -213,6 +210,13 @@ class OldSubscriptionsTest {
         }
       }
       send("lax", "{\"ref\":3,\"amt\":5}", "{\"ref\":\"004\",\"amount\":5}", "{\"ref\":5}");
+      await(() -> statesOf("lax").toString().contains("say unknown_fields skip"), true);
+      String group =
+          rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = 'lax'").getFirst();
+      assertThat(broker.committed(group)).isLessThanOrEqualTo(2);
+      assertThat(rows(db, "SELECT id FROM lax ORDER BY id")).containsExactly("1", "2");
+
+      execute(db, "ALTER SUBSCRIPTION lax SET (unknown_fields skip)");
 
       assertThat(idsUpTo(db, "lax", 5)).containsExactly("1", "2", "3", "4", "5");
       assertThat(rows(db, "SELECT kafka_offset FROM lax_rejected")).isEmpty();
@@ -361,11 +365,26 @@ class OldSubscriptionsTest {
   private static void retryAfter060(EmbeddedNode node, Connection db, String name)
       throws Exception {
     Subscription old = Subscription.all(node.ledger().state().catalog()).getFirst();
-    for (String bound : List.of("first_seq", "own_seq", "first_retried_seq")) {
+    for (String bound : List.of("first_seq", "strict")) {
       old = old.with(bound, null);
     }
     node.ledger().propose(old.with("retry", "1").storeOptions()).get();
+    retryOnceTold(db, name, 0, watermark(db));
+  }
+
+  /** Retries a subscription that refuses to, until it is told where its own rows begin. */
+  private static void retryOnceTold(Connection db, String name, long rejected, long retried)
+      throws Exception {
+    assertThatThrownBy(() -> retry(db, name)).hasMessageContaining("SET (first_seq N");
+    String tell = "ALTER SUBSCRIPTION " + name + " SET (first_seq %d, first_retried_seq %d)";
+    assertThatThrownBy(() -> execute(db, tell.formatted(Long.MAX_VALUE, retried)))
+        .hasMessageContaining("from 0 to watermark()");
+    execute(db, tell.formatted(rejected, retried));
     retry(db, name);
+  }
+
+  private static long watermark(Connection db) throws SQLException {
+    return number(db, "SELECT watermark()");
   }
 
   private static void retry(Connection db, String name) throws Exception {

@@ -12,6 +12,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -65,6 +66,11 @@ final class StandInRegistry implements AutoCloseable {
     }
     answers.put("/schemas/ids/" + id, answer);
     answers.put("/subjects/feed%2F" + id + "/versions/1", answer);
+  }
+
+  void addRule(int id, String phase, String kind, String mode, String type) {
+    Map<String, String> rule = Map.of("name", "r" + id, "kind", kind, "mode", mode, "type", type);
+    answers.get("/schemas/ids/" + id).put("ruleSet", Map.of(phase, List.of(rule)));
   }
 
   private void answer(HttpExchange exchange) throws IOException {

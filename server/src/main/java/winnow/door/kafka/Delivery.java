@@ -10,6 +10,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
 import winnow.door.copy.Target;
+import winnow.door.message.ExpectedColumns;
 import winnow.door.message.FieldRows;
 import winnow.door.message.MessageFields;
 import winnow.door.session.Session;
@@ -88,7 +89,8 @@ final class Delivery {
               } catch (WinnowException error) {
                 // Neither a full node nor a registry that is away is the message's fault.
                 if (error.state().equals(SqlState.OUT_OF_MEMORY)
-                    || error.state().equals(SqlState.UNAVAILABLE)) {
+                    || error.state().equals(SqlState.UNAVAILABLE)
+                    || error.state().equals(ExpectedColumns.UNSETTLED)) {
                   throw error;
                 }
                 problem[0] = error.getMessage();

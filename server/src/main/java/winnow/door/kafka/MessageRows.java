@@ -69,6 +69,9 @@ final class MessageRows {
       if (subscription.columns().stream().allMatch(name -> target.table().indexOf(name) >= 0)) {
         root.expected().keepOnly(subscription.columns()::contains);
       }
+      if (subscription.predatesStrictness()) {
+        root.expected().waitIfUnfed();
+      }
       decoding =
           new Decoding(
               target.table(), root, subscription.format().decoder(root, subscription.columns()));

@@ -41,17 +41,12 @@ final class RejectedRetry {
   /** Followed by a consumer group, it holds the last request that was carried out. */
   static final String PREFIX = "kafka-retried/";
 
-  private static final String DOUBTFUL =
-      "its offset lies before this subscription's first start, and an earlier one of that name may have rejected"
-          + " it. To store it, send it again, or subscribe with a start_offset that covers it";
-
   private final Sessions sessions;
   private final Subscription subscription;
   private final Session writer;
   private final MessageRows rows;
   private final KafkaBudget budget;
   private final ConsumerProgress progress;
-  private final long ownSeq;
 
   /** Each message in hand, with the key of its rejected row. */
   private final Map<KafkaMessage, Rejections.Key> inHand = new LinkedHashMap<>();
@@ -71,7 +66,6 @@ final class RejectedRetry {
     this.rows = rows;
     this.budget = budget;
     this.progress = progress;
-    ownSeq = RejectionTables.ownSeq(sessions.ledger().state().catalog(), subscription);
   }
 
   static boolean isDue(Catalog catalog, Subscription subscription) {
@@ -81,6 +75,8 @@ final class RejectedRetry {
 
   /** Returns how many rows it stored. */
   long run() {
+    // An earlier release may have accepted the request.
+    RejectionTables.requireBounds(sessions.ledger().state().catalog(), subscription);
     long stored = 0;
     try (Session reader =
         subscription.open(
@@ -127,7 +123,7 @@ final class RejectedRetry {
     Table rejected = Objects.requireNonNull(catalog.tables().get(subscription.rejectedTable()));
     Table retried = Objects.requireNonNull(catalog.tables().get(subscription.retriedTable()));
     return """
-        SELECT kafka_partition, kafka_offset, kafka_time, kafka_key, raw, kafka_headers, error, _seq FROM public.%1$s r
+        SELECT kafka_partition, kafka_offset, kafka_time, kafka_key, raw, kafka_headers, error FROM public.%1$s r
         WHERE topic = $1 AND length(raw) < %2$s AND error NOT LIKE '%%%3$s%%'
           AND r._seq >= %4$s
           AND NOT EXISTS (
@@ -166,11 +162,7 @@ final class RejectedRetry {
             bytes(batch.column(5), row),
             "",
             "");
-    KafkaMessage original = Rejections.original(message, error);
-    boolean doubtful =
-        ValueWriter.longAt(batch.column(7), row) < ownSeq
-            && TopicStart.beganAfter(subscription, original.partition(), original.offset());
-    inHand.put(doubtful ? original.rejected(DOUBTFUL) : original, key);
+    inHand.put(Rejections.original(message, error), key);
     bytesInHand += message.sizeBytes();
   }
 

@@ -89,14 +89,6 @@ record TopicStart(String topicId, int generation, List<Long> offsets) {
     return parse(text);
   }
 
-  /** Whether an offset lies below the start that CREATE SUBSCRIPTION found, if it found one. */
-  static boolean beganAfter(Subscription subscription, int partition, long offset) {
-    TopicStart first = parse(subscription.option(OPTION, ""));
-    return first != null
-        && partition >= 0
-        && offset < first.position(subscription, partition).offset();
-  }
-
   private static @Nullable TopicStart parse(String text) {
     return text.isEmpty() ? null : FORMAT.open(Base64.getDecoder().decode(text));
   }

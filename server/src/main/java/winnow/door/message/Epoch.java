@@ -48,6 +48,9 @@ public enum Epoch {
 
   /** Writes a count of this unit, which is in UTC or else in no zone. */
   public void write(long count, boolean utc, ByteSink out) {
+    if (ValueText.infinity(Debezium.infiniteTime(count), out)) {
+      return;
+    }
     long perSecond = Numerics.powerOfTen(decimals());
     long seconds = Math.floorDiv(count, perSecond);
     ValueText.time(
@@ -80,6 +83,10 @@ public enum Epoch {
     if (!NUMBER.matcher(number).matches()) {
       return false;
     }
+    Long exact = Longs.tryParse(number);
+    if (exact != null && ValueText.infinity(Debezium.infiniteTime(exact), out)) {
+      return true;
+    }
     BigDecimal seconds = likelySeconds(number);
     BigDecimal whole = seconds.setScale(0, RoundingMode.FLOOR);
     ValueText.time(
@@ -95,6 +102,9 @@ public enum Epoch {
    */
   boolean restateDays(byte[] text, int from, int to, ByteSink out) {
     Long days = Longs.tryParse(new String(text, from, to - from, ISO_8859_1));
+    if (days != null && this != SECONDS && ValueText.infinity(Debezium.infiniteDate(days), out)) {
+      return true;
+    }
     if (days == null
         || days < YEAR_1.toEpochDay()
         || days > NEVER.toEpochDay()

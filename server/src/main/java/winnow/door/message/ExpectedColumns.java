@@ -11,11 +11,15 @@ import winnow.base.row.WinnowException;
  * one of its values, the field may have been renamed, and the column would be NULL for good.
  */
 public final class ExpectedColumns {
+  /** Of a doubt that only an admin can settle, and for which no message is rejected. */
+  public static final SqlState UNSETTLED = SqlState.WRONG_STATE;
+
   private record Expected(int slot, String name) {}
 
   private final List<Expected> columns = new ArrayList<>();
   private final boolean inDoubt;
   private boolean forAllFields;
+  private SqlState ofUnfed = SqlState.UNDEFINED_COLUMN;
 
   ExpectedColumns(Mapping mapping) {
     inDoubt = mapping.unknownFields() == Mapping.UnknownFields.SKIP && !mapping.skipIsStated();
@@ -35,6 +39,11 @@ public final class ExpectedColumns {
     forAllFields = true;
   }
 
+  /** Says that an unfed column is {@link #UNSETTLED}. */
+  public void waitIfUnfed() {
+    ofUnfed = UNSETTLED;
+  }
+
   /** Throws if a row that is kept may lose a value. */
   public void require(FieldValues row) {
     SkippedFields skipped = row.skipped();
@@ -52,7 +61,7 @@ public final class ExpectedColumns {
     for (Expected column : columns) {
       if (!row.hasFieldFor(column.slot)) {
         throw new WinnowException(
-            SqlState.UNDEFINED_COLUMN,
+            ofUnfed,
             ("column %s gets no value while no column takes the field %s. Name the column in the"
                     + " map, as %1$s=%1$s? if rows may lack it, or say unknown_fields skip (--skip-unknown-columns)")
                 .formatted(column.name, skipped.firstInRest));

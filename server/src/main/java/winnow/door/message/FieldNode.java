@@ -56,8 +56,8 @@ public final class FieldNode {
   /** In the root, the fields that lie outside the message's value. */
   final Map<FieldPath, FieldNode> outside = new LinkedHashMap<>();
 
-  /** In the root, what the rows so far have shown, by slot. */
-  final Map<Integer, QuotedNumbers> quotedNumbers = new HashMap<>();
+  /** In the root, what the rows so far have shown. */
+  final QuotedNumbers quotedNumbers = new QuotedNumbers();
 
   private final ExpectedColumns expected;
   private ToIntFunction<String> slotByName = _ -> -1;
@@ -65,6 +65,9 @@ public final class FieldNode {
 
   /** Those of them that the map names only to say that rows may lack them, as in fee = fee?. */
   private final Set<Integer> optionalSlots = new HashSet<>();
+
+  /** Whether it is the one entry of a map that Debezium sends in place of the real one. */
+  final boolean isPlaceholder;
 
   /** Without a table, asking for a name makes a column of it. */
   private boolean hasTable;
@@ -75,6 +78,7 @@ public final class FieldNode {
   private FieldNode(String path, Mapping mapping, ExpectedColumns expected) {
     this.expected = expected;
     this.path = path;
+    isPlaceholder = path.endsWith(Debezium.PLACEHOLDER);
     this.mapping = mapping;
   }
 
@@ -221,11 +225,6 @@ public final class FieldNode {
   /** Those of the whole tree. */
   public ExpectedColumns expected() {
     return expected;
-  }
-
-  /** In the root: throws if a number in the rows since the last call could be Base64. */
-  public void requireKnownNumbers() {
-    QuotedNumbers.requireKnown(quotedNumbers.values());
   }
 
   /** The field that these names lead to. */

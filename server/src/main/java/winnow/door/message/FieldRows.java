@@ -51,7 +51,6 @@ public final class FieldRows implements Batches {
     this.target = root.mapping.applyTo(target);
     epoch = root.mapping.epoch();
     values = new FieldValues(root);
-    root.quotedNumbers.values().forEach(QuotedNumbers::forgetDoubt);
     kinds = target.table().types().stream().map(Type::kind).toArray(Kind[]::new);
     keyChecks = new KeyCheck[kinds.length];
     Arrays.setAll(keyChecks, this.target::keyCheck);
@@ -94,7 +93,6 @@ public final class FieldRows implements Batches {
       points.requireKnown(target);
       return null;
     }
-    root.requireKnownNumbers();
     Batch rows = open.batch();
     target.check(rows, 0, row -> lines[row]);
     return rows;

@@ -2,6 +2,7 @@ package winnow.door.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -94,6 +95,7 @@ public final class FieldValues {
   private @Nullable String unknown;
   private boolean restUnreachable;
   private boolean isDebeziums;
+  private boolean hasPlaceholderMap;
 
   public FieldValues(FieldNode root) {
     this.root = root;
@@ -120,6 +122,7 @@ public final class FieldValues {
     unknown = null;
     restUnreachable = false;
     isDebeziums = false;
+    hasPlaceholderMap = false;
     conditionsFailed = 0;
     damage = null;
     declared.clear();
@@ -200,6 +203,7 @@ public final class FieldValues {
     } else if (field.slots.length == 0) {
       skipped.add(field, what, text.array(), valueStart, text.size());
     }
+    hasPlaceholderMap |= field.isPlaceholder;
     if (field.unknown && unknown == null && (what != Held.NULL || rejectsNulls)) {
       unknown = field.path;
     }
@@ -303,6 +307,10 @@ public final class FieldValues {
     if (length > MAX_DECIMAL_BYTES || Math.abs((long) scale) > MAX_DECIMAL_SCALE) {
       throw Numerics.formatOverflow();
     }
+    if (Debezium.isPlaceholder(unscaled, 0, length)) {
+      put(field, unscaled, 0, length, Held.BYTES);
+      return;
+    }
     ValueText.decimal(unscaled, length, scale, text);
     end(field, Held.DECIMAL);
   }
@@ -338,6 +346,9 @@ public final class FieldValues {
       return;
     }
     requireClearConditions();
+    if (hasPlaceholderMap) {
+      throw Debezium.placeholderRefusal();
+    }
     if (restUnreachable) {
       throw invalid(
           "the map looks for the fields of " + rest + " inside an array or a plain value");
@@ -390,9 +401,14 @@ public final class FieldValues {
 
   /** Rewrites a value that is not NULL as SQL spells it for a column, or throws what is wrong. */
   public void restate(int slot, Kind column, @Nullable Epoch epoch) {
+    if (Debezium.isPlaceholder(bytes(), from(slot), to(slot))) {
+      throw Debezium.placeholderRefusal();
+    }
     switch (held[slot]) {
       case TEXT, BARE, STRING, NUMBER -> {
-        if (epoch != null
+        if (epoch != null && column.isTime() && isDebeziums && restateExtreme(slot)) {
+          endAt(slot, Held.TEXT);
+        } else if (epoch != null
             && column == Kind.DATE
             && held[slot] == Held.NUMBER
             && epoch.restateDays(bytes(), from(slot), to(slot), text)) {
@@ -426,22 +442,24 @@ public final class FieldValues {
     }
   }
 
+  private boolean restateExtreme(int slot) {
+    Long count = Longs.tryParse(new String(bytes(), from(slot), to(slot) - from(slot), UTF_8));
+    return count != null && ValueText.infinity(Debezium.extremeTime(count), text);
+  }
+
   /**
-   * For a column of numbers: weighs whether a value in quotes is Base64, which later rows may yet
-   * {@linkplain FieldNode#requireKnownNumbers settle}. Base64 that looks like a number is always
-   * negative, which is no likely key.
+   * For a column of numbers: throws if a value in quotes may be Base64. Base64 that looks like a
+   * number is always negative, which is no likely key.
    */
   public void weighQuotes(int slot, boolean inKey) {
     if (held[slot] != Held.STRING || decimalStrings) {
       return;
     }
     if (isDebeziums && QuotedNumbers.mayBeBase64(bytes(), from(slot), to(slot))) {
-      throw QuotedNumbers.refusal("this");
+      throw QuotedNumbers.refusal();
     }
     if (!inKey) {
-      root.quotedNumbers
-          .computeIfAbsent(slot, _ -> new QuotedNumbers())
-          .add(paths[slot], bytes(), from(slot), to(slot));
+      root.quotedNumbers.require(slot, bytes(), from(slot), to(slot));
     }
   }
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
@@ -31,6 +32,11 @@ public final class JsonFields implements FieldReader {
   private static final int OPERATION = 1;
   private static final int CHANGED_ROW = 2;
   private static final int DEBEZIUM = OPERATION | CHANGED_ROW;
+
+  private static final Pattern DEBEZIUMS_MARK =
+      Pattern.compile(
+          "iodebezium.*|__(?:op|deleted|connector|db|schema|table|snapshot|lsn|scn|txId|gtid|pos"
+              + "|(?:ts|source|transaction)_.*)");
 
   private interface Opener {
     JsonParser open() throws IOException;
@@ -209,13 +215,19 @@ public final class JsonFields implements FieldReader {
     return text.toString();
   }
 
-  /** Debezium's envelope has an operation and a row. A row that it took out may have its marks. */
+  /**
+   * Debezium's envelope has an operation and a row. A row that it took out may have its marks, and
+   * so does a CloudEvent.
+   */
   private static int debeziumSigns(String name, boolean object) {
     return switch (name) {
       case "op" -> OPERATION;
       case "before", "after" -> object ? CHANGED_ROW : 0;
-      case "__op", "__deleted", "__table", "__ts_ms", "__source_ts_ms", "__lsn" -> DEBEZIUM;
-      default -> 0;
+      default ->
+          (name.startsWith("__") || name.startsWith("iodebezium"))
+                  && DEBEZIUMS_MARK.matcher(name).matches()
+              ? DEBEZIUM
+              : 0;
     };
   }
 

@@ -45,7 +45,7 @@ public final class RegisteredSchemas implements MessageDecoder {
   }
 
   private MessageDecoder decoder(int id) {
-    MessageDecoder known = format.equals("json") ? JsonFields.decoder(root) : byId.get(id);
+    MessageDecoder known = byId.get(id);
     if (known != null) {
       return known;
     }
@@ -63,6 +63,14 @@ public final class RegisteredSchemas implements MessageDecoder {
   /** A schema that cannot be used fails each of its messages, without being fetched again. */
   private MessageDecoder compile(int id, SchemaRegistry.Registered schema) {
     try {
+      Mapping.require(
+          schema.transforms().isEmpty(),
+          ("schema %d has rules that encrypt or transform values, which Winnow does not run: %s."
+                  + " Subscribe to a topic that holds the plain values")
+              .formatted(id, String.join(", ", schema.transforms())));
+      if (format.equals("json")) {
+        return JsonFields.decoder(root);
+      }
       Mapping.require(
           schema.type().equalsIgnoreCase(format),
           "schema " + id + " is of the format " + schema.type());

@@ -16,9 +16,11 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -49,8 +51,9 @@ public final class SchemaRegistry {
    *
    * @param type AVRO, PROTOBUF or JSON
    * @param texts by name, each after those that it refers to. The schema's own is the last.
+   * @param transforms the rules that a consumer must run to get a message's real values
    */
-  record Registered(String type, Map<String, String> texts) {
+  record Registered(String type, Map<String, String> texts, List<String> transforms) {
     int characters() {
       return texts.values().stream().mapToInt(String::length).sum();
     }
@@ -111,9 +114,31 @@ public final class SchemaRegistry {
   Registered schema(int id) {
     JsonNode answer = get("/schemas/ids/" + id, "schema " + id);
     Registered schema =
-        new Registered(answer.path("schemaType").asText("AVRO"), new LinkedHashMap<>());
+        new Registered(answer.path("schemaType").asText("AVRO"), new LinkedHashMap<>(), transforms(answer.path("ruleSet")));
     collect("schema " + id, answer, new HashSet<>(), schema);
     return schema;
+  }
+
+  /**
+   * Leaves out only the rules that are known to leave a reader nothing to do. Migrations are among
+   * them, since a message is read by its writer's schema.
+   */
+  private static List<String> transforms(JsonNode ruleSet) {
+    List<String> names = new ArrayList<>();
+    for (Map.Entry<String, JsonNode> phase : ruleSet.properties()) {
+      for (JsonNode rule : phase.getValue()) {
+        String type = rule.path("type").asText();
+        boolean harmless =
+            phase.getKey().equals("migrationRules")
+                || rule.path("disabled").asBoolean()
+                || rule.path("kind").asText().equals("CONDITION")
+                || (rule.path("mode").asText().equals("WRITE") && type.startsWith("CEL"));
+        if (!harmless) {
+          names.add(rule.path("name").asText() + " (" + type + ")");
+        }
+      }
+    }
+    return names;
   }
 
   private void collect(String name, JsonNode answer, Set<String> asked, Registered into) {

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
@@ -47,7 +48,17 @@ public final class ValueText {
   }
 
   public static void date(long epochDay, ByteSink out) {
-    era(day(epochDay, out), out);
+    if (!infinity(Debezium.infiniteDate(epochDay), out)) {
+      era(day(epochDay, out), out);
+    }
+  }
+
+  /** Writes the word if there is one, and says whether it did. */
+  static boolean infinity(@Nullable String word, ByteSink out) {
+    if (word != null) {
+      out.putText(word);
+    }
+    return word != null;
   }
 
   /** A time since 1970, which is in UTC or else in no zone. */

@@ -16,9 +16,12 @@ interface WholeType {
           time(Epoch.MILLIS, true);
       case "timestamp-micros" -> time(Epoch.MICROS, true);
       case "timestamp-nanos" -> time(Epoch.NANOS, true);
-      case "local-timestamp-millis", "io.debezium.time.Timestamp" -> time(Epoch.MILLIS, false);
-      case "local-timestamp-micros", "io.debezium.time.MicroTimestamp" -> time(Epoch.MICROS, false);
-      case "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" -> time(Epoch.NANOS, false);
+      case "local-timestamp-millis" -> time(Epoch.MILLIS, false);
+      case "local-timestamp-micros" -> time(Epoch.MICROS, false);
+      case "local-timestamp-nanos" -> time(Epoch.NANOS, false);
+      case "io.debezium.time.Timestamp" -> debeziumsTime(Epoch.MILLIS);
+      case "io.debezium.time.MicroTimestamp" -> debeziumsTime(Epoch.MICROS);
+      case "io.debezium.time.NanoTimestamp" -> debeziumsTime(Epoch.NANOS);
       case "time-millis", "org.apache.kafka.connect.data.Time", "io.debezium.time.Time" ->
           timeOfDay(TimeUnit.MILLISECONDS);
       case "time-micros", "io.debezium.time.MicroTime" -> timeOfDay(TimeUnit.MICROSECONDS);
@@ -29,6 +32,15 @@ interface WholeType {
             into.end(field, Held.TEXT);
           };
       default -> null;
+    };
+  }
+
+  private static WholeType debeziumsTime(Epoch unit) {
+    return (count, field, into) -> {
+      if (!ValueText.infinity(Debezium.extremeTime(count), into.out())) {
+        unit.write(count, false, into.out());
+      }
+      into.end(field, Held.TEXT);
     };
   }
 

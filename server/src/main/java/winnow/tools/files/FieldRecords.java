@@ -124,7 +124,6 @@ final class FieldRecords implements Records {
   private boolean advanceToAny(boolean withSkipped) throws IOException {
     if (!unseen && !rows.advance(withSkipped)) {
       found.requireInSomeRow();
-      root.requireKnownNumbers();
       return false;
     }
     unseen = false;

@@ -2,6 +2,7 @@ package winnow.door.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
@@ -19,12 +20,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
+import winnow.StatedLimit;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Column;
@@ -206,6 +208,9 @@ class MessageFormatsTest {
           map:* = after | {"op":"c","after":{"trade_id":"+123"}} | error: in Base64
           map:* = payload.after | {"schema":null,"payload":{"after":{"trade_id":1,"amount":"1e10"},"op":"c"}} | error: in Base64
           unknown_fields:skip | {"trade_id":1,"amount":"2093","__deleted":"false"} | error: in Base64
+          unknown_fields:skip | {"trade_id":1,"amount":"2093","__db":"x"} | error: in Base64
+          unknown_fields:skip | {"trade_id":1,"amount":"2093","__typename":"Trade"} | 1,2093.00
+          map:* = data.after | {"iodebeziumop":"c","data":{"after":{"trade_id":1,"amount":"2093"}}} | error: in Base64
           map:* = after;decimal_strings:true | {"after":{"trade_id":1,"amount":"2093"},"op":"c"} | 1,2093.00
           map:* = after | {"after":{"trade_id":1234,"amount":"2.50","note":"2093"},"op":"c"} | 1234,2.50,,2093
           map:trade_id = after;unknown_fields:skip | {"after":"2093","op":"c"} | 2093
@@ -280,20 +285,97 @@ class MessageFormatsTest {
       delimiter = '|',
       textBlock =
           """
-          2093 | error: say decimal_strings true
-          2093 2093 2093 1e10 | error: in Base64
+          2093 | 1,2093.00
+          AMPQ 2093 | error: say decimal_strings true
           2093 1500 2500 AMPQ | error: AMPQ
           2093 12.5 | 1,2093.00/1,12.50
           100 2093 | 1,100.00/1,2093.00
           1000 1500 2500 | 1,1000.00/1,1500.00/1,2500.00
           """)
-  void aNumberThatCouldBeBase64IsRefusedUnlessOthersShowDigits(String amounts, String expected) {
+  void aNumberInQuotesIsDigitsUnlessItsColumnShowsBase64(String amounts, String expected) {
     byte[][] messages =
         Stream.of(amounts.split(" "))
             .map(amount -> ("{\"trade_id\":1,\"amount\":\"" + amount + "\"}").getBytes(UTF_8))
             .toArray(byte[][]::new);
     expect(read("", "", messages), expected);
-    assertThat(read("decimal_strings:true", "", messages[0])).startsWith("1,");
+  }
+
+  @Test
+  void aColumnThatHasShownBase64IsDoubtedUntilItShowsDigits() {
+    QuotedNumbers numbers = new QuotedNumbers();
+    byte[] text = "AMPQ209312.5".getBytes(UTF_8);
+    assertThatThrownBy(() -> numbers.require(1, text, 0, 4)).hasMessageContaining("Base64");
+    assertThatThrownBy(() -> numbers.require(1, text, 4, 8)).hasMessageContaining("Base64");
+    numbers.require(2, text, 4, 8);
+    numbers.require(1, text, 8, 12);
+    numbers.require(1, text, 4, 8);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          io.debezium.time.Timestamp | 9223372036825200000 | infinity
+          io.debezium.time.Timestamp | -9223372036832400 | -infinity
+          io.debezium.time.MicroTimestamp | 9223372036825200 | infinity
+          io.debezium.time.MicroTimestamp | -9223372036832400000 | -infinity
+          io.debezium.time.MicroTimestamp | -9223372036854775808 | -infinity
+          io.debezium.time.NanoTimestamp | 9223372036825200000 | infinity
+          io.debezium.time.NanoTimestamp | 9223372036854775807 | infinity
+          org.apache.kafka.connect.data.Timestamp | 9223372036825200000 | infinity
+          io.debezium.time.Date | -2147472692 | infinity
+          io.debezium.time.Date | 2146033979 | infinity
+          io.debezium.time.Date | -622191234 | infinity
+          io.debezium.time.Date | -2147472691 | -infinity
+          org.apache.kafka.connect.data.Date | -625821272 | -infinity
+          """)
+  void debeziumsInfinitiesAreInfinitiesWithASchemaOrWithout(String name, long count, String word)
+      throws IOException {
+    String field = name.endsWith("Date") ? "day" : "at";
+    String row = (field.equals("day") ? "1,,,," : "1,,") + word;
+    String type = "\"type\":\"int64\",\"name\":\"" + name + "\"";
+    expect(read("map:* = after", "", enveloped(field, type, String.valueOf(count))), row);
+    String after = "{\"trade_id\":1,\"%s\":%d}".formatted(field, count);
+    for (String unit : List.of("millis", "micros", "nanos")) {
+      byte[] message = ("{\"op\":\"c\",\"after\":" + after + "}").getBytes(UTF_8);
+      expect(read("map:* = after;epoch:" + unit, "", message), row);
+    }
+    String avro =
+        """
+        {"type": "record", "name": "T", "fields": [{"name": "trade_id", "type": "long"},
+          {"name": "%s", "type": {"type": "long", "connect.name": "%s"}}]}"""
+            .formatted(field, name);
+    expect(read("format:avro", avro, Samples.avro(avro, after)), row);
+  }
+
+  @Test
+  void debeziumsPlaceholderIsRefusedInEveryFormThatAColumnWouldTake() throws IOException {
+    String word = "__debezium_unavailable_value";
+    String base64 = "\"X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==\"";
+    String refused = "error: Debezium sent a placeholder";
+    String map = "{\"%1$s\":\"%1$s\"}".formatted(word);
+    for (String text :
+        List.of(
+            word,
+            base64.replace("\"", ""),
+            "5f5f646562657a69756d5f756e617661696c61626c655f76616c7565",
+            UUID.nameUUIDFromBytes(word.getBytes(UTF_8)).toString(),
+            "[\"" + word + "\"]",
+            map)) {
+      String message = "{\"trade_id\":1,\"note\":\"" + text.replace("\"", "\\\"") + "\"}";
+      expect(read("", "", message.getBytes(UTF_8)), refused);
+    }
+    expect(read("map:* = after", "", enveloped("blob", "\"type\":\"bytes\"", base64)), refused);
+    byte[] inMap = ("{\"trade_id\":1,\"tags\":" + map + "}").getBytes(UTF_8);
+    expect(read("map:note = tags.side?;unknown_fields:skip", "", inMap), refused);
+    expect(read("unknown_fields:skip", "", inMap), "1");
+    byte[] inArray = ("{\"trade_id\":1,\"note\":[\"" + word + "\"]}").getBytes(UTF_8);
+    expect(read("", "", inArray), "error: holds an object or an array");
+    byte[] proto = Samples.protobuf(PROTO, "blob: '" + word + "'").toByteArray();
+    expect(read("format:protobuf;unknown_fields:skip", PROTO, proto), refused);
+    String unread = "{\"trade_id\":1,\"note\":\"saw %1$s\",\"terms\":\"%1$s\"}".formatted(word);
+    expect(read("unknown_fields:skip", "", unread.getBytes(UTF_8)), "1,,,saw " + word);
   }
 
   @Test
@@ -301,7 +383,7 @@ class MessageFormatsTest {
     byte[] digits = "{\"trade_id\":1,\"amount\":\"12.5\"}".getBytes(UTF_8);
     byte[] base64 = "{\"trade_id\":2,\"amount\":\"2093\"}".getBytes(UTF_8);
     String rows = read("", "", digits, base64);
-    KnownBug.shows("not to contain", () -> assertThat(rows).doesNotContain("2,2093.00"));
+    StatedLimit.shows("not to contain", () -> assertThat(rows).doesNotContain("2,2093.00"));
   }
 
   @Test

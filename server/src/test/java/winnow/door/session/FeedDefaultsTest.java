@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
-import winnow.KnownBug;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
@@ -62,14 +61,12 @@ class FeedDefaultsTest {
 
     try (FieldRows rows =
         new FieldRows(JsonFields.of(message, root, false), root, target, ZoneOffset.UTC)) {
-      KnownBug.shows(
-          "Expecting code to raise a throwable",
-          () -> assertThatThrownBy(rows::next).hasMessageContaining("gets no value"));
+      assertThatThrownBy(rows::next).hasMessageContaining("gets no value");
     }
   }
 
   @Test
-  void aSubscriptionAsTheLastReleaseStoredItKeepsSkippingFieldsAndTakingPaddedKeys() {
+  void aSubscriptionAsTheLastReleaseStoredItKeepsTakingPaddedKeys() {
     Map<String, String> stored = Map.of("map", "id = ref", "round", "false");
     assertThat(
             new Subscription(1, "s", "g", "b:1", "t", "t", List.of("id"), "UTC", stored).mapping())
@@ -78,8 +75,6 @@ class FeedDefaultsTest {
                 Map.of(
                     "map",
                     "id = ref",
-                    "unknown_fields",
-                    "skip",
                     "keys_are_numbers",
                     "true",
                     "decimal_mark",

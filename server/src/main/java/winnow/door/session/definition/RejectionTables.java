@@ -1,15 +1,17 @@
 package winnow.door.session.definition;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Map;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
 import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
-import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.Revision;
 import winnow.cluster.ledger.catalog.StoredSubscription;
 
@@ -18,8 +20,13 @@ import winnow.cluster.ledger.catalog.StoredSubscription;
  */
 public final class RejectionTables {
   private static final String FIRST_SEQ = "first_seq";
-  private static final String OWN_SEQ = "own_seq";
   private static final String FIRST_RETRIED_SEQ = "first_retried_seq";
+
+  /** What 0.7.0 inferred for {@link #FIRST_SEQ}, and would prefer to it. */
+  private static final String INFERRED_SEQ = "own_seq";
+
+  /** The options by which an admin says where an old subscription's rows begin. */
+  static final List<String> BOUNDS = List.of(FIRST_SEQ, FIRST_RETRIED_SEQ);
 
   private RejectionTables() {}
 
@@ -30,45 +37,59 @@ public final class RejectionTables {
 
   /** As {@link #firstSeq}, for {@code NAME_retried}. */
   public static long firstRetriedSeq(Subscription subscription) {
-    return Math.max(
-        firstSeq(subscription), Long.parseLong(subscription.option(FIRST_RETRIED_SEQ, "0")));
+    String first = subscription.options().get(FIRST_SEQ);
+    return first == null ? 0 : Long.parseLong(subscription.option(FIRST_RETRIED_SEQ, first));
   }
 
-  /**
-   * Rejected rows from this number on are surely its own. That is later than {@link #firstSeq} only
-   * if it took the table over before the upgrade from 0.6.0 was finalized: the ledger then knows
-   * when it was last changed, but not when it was made.
-   */
+  /** Rejected rows from this number on are surely its own, as all since its last change are. */
   public static long ownSeq(Catalog catalog, Subscription subscription) {
-    return lacksBounds(catalog, subscription)
+    return mayHoldAnothersRows(catalog, subscription, subscription.rejectedTable())
         ? revision(catalog, subscription).since()
-        : Math.max(firstSeq(subscription), Long.parseLong(subscription.option(OWN_SEQ, "0")));
+        : firstSeq(subscription);
   }
 
-  /** With what its revision tells of its rows, since the next change replaces that. */
-  static Subscription keepingBounds(CatalogEdit edit, Subscription subscription) {
-    if (!lacksBounds(edit.catalog(), subscription)) {
+  /** Refuses a retry that could not tell its subscription's rows from an earlier one's. */
+  public static void requireBounds(Catalog catalog, Subscription subscription) {
+    for (String table : List.of(subscription.rejectedTable(), subscription.retriedTable())) {
+      if (mayHoldAnothersRows(catalog, subscription, table)) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            ("%s does not know which rows of \"%s\" an earlier one of its name wrote. Say where its"
+                    + " own begin: ALTER SUBSCRIPTION %s SET (first_seq N, first_retried_seq M)")
+                .formatted(subscription, table, Identifiers.quote(subscription.name())),
+            ("N is the _seq of its first row in \"%s\", and M of its first in \"%s\". Give 0 if all"
+                    + " of a table's rows are its own, and the value of watermark() if none is.")
+                .formatted(subscription.rejectedTable(), subscription.retriedTable()));
+      }
+    }
+  }
+
+  /** With the {@link #BOUNDS} that are among the options of an ALTER SUBSCRIPTION. */
+  static Subscription withStatedBounds(
+      LedgerState state, Subscription subscription, Map<String, String> set) {
+    if (BOUNDS.stream().noneMatch(set::containsKey)) {
       return subscription;
     }
-    Revision last = revision(edit.catalog(), subscription);
-    long seq = last.equals(Revision.NONE) ? edit.state().order().numbered() : last.since();
-    // A table keeps its name while it is fed, so no own retry came before it got that.
-    long retriedSeq =
-        subscription.retryMicros() == 0
-            ? seq
-            : PastNames.namedSince(edit.state().catalog(), subscription.table());
-    return subscription
-        .with(OWN_SEQ, String.valueOf(seq))
-        .with(FIRST_RETRIED_SEQ, String.valueOf(retriedSeq));
+    Subscription.require(
+        subscription.predatesStrictness(), subscription + " knows where its own rows begin");
+    Subscription stated = subscription.with(INFERRED_SEQ, null);
+    for (String bound : BOUNDS) {
+      Long seq = Longs.tryParse(set.getOrDefault(bound, ""));
+      Subscription.require(
+          seq != null && seq >= 0 && seq <= state.order().numbered(),
+          "first_seq and first_retried_seq go together, each from 0 to watermark()");
+      stated = stated.with(bound, String.valueOf(seq));
+    }
+    return stated;
   }
 
   /** Ids are indexes in the ledger, but those of subscriptions from before 0.6.0 are negative. */
-  private static boolean lacksBounds(Catalog catalog, Subscription subscription) {
-    Table rejected = catalog.tables().get(subscription.rejectedTable());
-    return rejected != null
-        && (subscription.id() < 0 || rejected.id() < subscription.id())
-        && !subscription.options().containsKey(FIRST_SEQ)
-        && !subscription.options().containsKey(OWN_SEQ);
+  private static boolean mayHoldAnothersRows(
+      Catalog catalog, Subscription subscription, String name) {
+    Table table = catalog.tables().get(name);
+    return table != null
+        && (subscription.id() < 0 || table.id() < subscription.id())
+        && !subscription.options().containsKey(FIRST_SEQ);
   }
 
   private static Revision revision(Catalog catalog, Subscription subscription) {

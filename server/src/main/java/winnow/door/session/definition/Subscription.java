@@ -196,7 +196,7 @@ public record Subscription(
     new MessageFormat(given).check(mapping(), into, columns);
   }
 
-  private static void require(boolean condition, String message) {
+  static void require(boolean condition, String message) {
     if (!condition) {
       throw new WinnowException(SqlState.INVALID_PARAMETER, message);
     }
@@ -287,15 +287,19 @@ public record Subscription(
       given.putIfAbsent("unknown_fields", "reject");
       given.putIfAbsent("decimal_strings", "true");
     }
-    // One that 0.6.0 may have run could otherwise begin to reject every message.
-    if (!given.containsKey(STRICT)) {
+    if (predatesStrictness()) {
       given.putIfAbsent("keys_are_numbers", "true");
       given.putIfAbsent("decimal_mark", ".");
-      if (!option("map", "").isBlank()) {
-        given.putIfAbsent("unknown_fields", "skip");
-      }
     }
     return Mapping.of(given);
+  }
+
+  /**
+   * Whether 0.6.0 may have run it. Its feed may be sound although today's defaults doubt it, so
+   * they must not begin to reject every message.
+   */
+  public boolean predatesStrictness() {
+    return !options.containsKey(STRICT);
   }
 
   public StartPoint startPoint() {

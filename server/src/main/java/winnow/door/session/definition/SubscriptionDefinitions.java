@@ -1,7 +1,9 @@
 package winnow.door.session.definition;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
@@ -65,7 +67,11 @@ record SubscriptionDefinitions(
     Subscription subscription = existing(alter.name());
     edit.relyOnRelation(subscription.table());
     Table table = session.target("MESSAGE", subscription.table(), List.of()).table();
-    Subscription changed = subscription.altered(alter.set(), alter.reset(), table);
+    Map<String, String> set = new HashMap<>(alter.set());
+    set.keySet().removeAll(RejectionTables.BOUNDS);
+    Subscription changed =
+        RejectionTables.withStatedBounds(edit.state(), subscription, alter.set())
+            .altered(set, alter.reset(), table);
     provideRejectedTable(changed);
     boolean hasPassword = Subscription.PASSWORDS.stream().anyMatch(changed.options()::containsKey);
     return store(hasPassword ? askKafkaDoor(new Subscription.Seal(changed)) : changed);
@@ -80,6 +86,7 @@ record SubscriptionDefinitions(
 
   String retry(Statement.RetryRejected retry) {
     Subscription subscription = existing(retry.name());
+    RejectionTables.requireBounds(edit.catalog(), subscription);
     provideRejectedTable(subscription);
     Statement.CreateTable retried = definition(subscription.retriedTable(), RETRIED);
     provide(retried, retried.fields().size());
@@ -110,7 +117,7 @@ record SubscriptionDefinitions(
           "its password from an old release is being encrypted",
           "Try again.");
     }
-    return RejectionTables.keepingBounds(edit, Subscription.from(stored));
+    return Subscription.from(stored);
   }
 
   private static String missing(String name) {
