@@ -42,9 +42,9 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | D2 | [The manual's FIX and Debezium recipes lost trades](recipes-lose-trades.md) | Mended | |
 | D3 | [Different ids became one key](different-ids-become-one-key.md)<br>[Damage in a FIX log went unnoticed](fix-damage-goes-unnoticed.md) | Mended | |
 | D4 | [`where` on a list, a group or a renamed field chose the wrong rows](where-on-lists-groups-and-aliases.md) | Mended | |
-| D5 | [The values of a renamed or late field vanished](renamed-or-late-field-vanishes.md) | Mended in part | Subscriptions from before the upgrade. Tried and failed. |
-| D6 | [A decimal in Base64 was stored as its digits](base64-decimal-stored-as-digits.md)<br>[`adbc_ingest` stored 1.25 as 125](adbc-ingest-changes-decimals.md) | Mended in part | Digits mixed with Base64. No fix. |
-| D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended in part | Two subscriptions of one name that both retried under 0.6.0, if the later table is the older. Its ledger cannot tell whose retry it was. An older one can retry a deleted topic's message: tried and failed. |
+| D5 | [The values of a renamed or late field vanished](renamed-or-late-field-vanishes.md) | Mended | |
+| D6 | [A decimal in Base64 was stored as its digits](base64-decimal-stored-as-digits.md)<br>[`adbc_ingest` stored 1.25 as 125](adbc-ingest-changes-decimals.md) | Mended | Base64 with the bytes of an ordinary number is [a limit](../../docs/fields.md#numbers-in-quotes). |
+| D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended | |
 | D8 | [A subscription started at an open transaction, before its start](kafka-start-at-open-transaction.md)<br>[`start_time` did not hold for a topic that was filled later](kafka-start-time-forgotten.md) | Mended | |
 | D9 | [Protobuf was read otherwise than its own tools read it](protobuf-read-otherwise-than-protoc.md)<br>[A cut Avro file loaded, and old dates moved](cut-avro-file-loads.md)<br>[A Parquet field with two uses got one spelling](parquet-field-with-two-uses.md) | Mended | |
 | D10 | [A closing balance was stored as a trade](balance-stored-as-a-trade.md) | Mended in part | A balance under a key like the rows'. No fix. |
@@ -131,6 +131,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [One stale broker made a subscription read from before its start](kafka-stale-broker-rewinds.md) | Mended | |
 | New | [A subscription with `start_time` skipped messages after retention](kafka-start-time-skipped-messages-after-retention.md) | Mended | |
 | New | [A message that a retry had taken was retried again](kafka-taken-message-retried-after-closing.md) | Mended | |
+| New | [A placeholder, an infinity or a ciphertext was stored as a value](stand-ins-stored-as-values.md) | Mended | |
 | New | [`KafkaTest` failed on a state that it had just seen](kafka-test-asks-twice.md) | Mended | |
 | New | [Key ranges moved back to a node that still lagged](key-ranges-return-to-lagging-node.md) | Mended | |
 | New | [`keys.*` had several answers at one watermark, and could not be exported there](keys-refused-on-an-idle-cluster.md) | Mended | |

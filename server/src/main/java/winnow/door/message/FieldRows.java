@@ -32,7 +32,6 @@ public final class FieldRows implements Batches {
   private static final int HEAP_PER_INPUT_BYTE = 5;
 
   private final FieldReader source;
-  private final FieldNode root;
   private final Target target;
   private final @Nullable Epoch epoch;
   private final FieldValues values;
@@ -47,7 +46,6 @@ public final class FieldRows implements Batches {
   /** The source's slots are the positions of the table's columns. */
   public FieldRows(FieldReader source, FieldNode root, Target target, ZoneId zone) {
     this.source = source;
-    this.root = root;
     this.target = root.mapping.applyTo(target);
     epoch = root.mapping.epoch();
     values = new FieldValues(root);

@@ -114,7 +114,10 @@ public final class SchemaRegistry {
   Registered schema(int id) {
     JsonNode answer = get("/schemas/ids/" + id, "schema " + id);
     Registered schema =
-        new Registered(answer.path("schemaType").asText("AVRO"), new LinkedHashMap<>(), transforms(answer.path("ruleSet")));
+        new Registered(
+            answer.path("schemaType").asText("AVRO"),
+            new LinkedHashMap<>(),
+            transforms(answer.path("ruleSet")));
     collect("schema " + id, answer, new HashSet<>(), schema);
     return schema;
   }

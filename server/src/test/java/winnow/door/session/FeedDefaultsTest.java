@@ -71,13 +71,6 @@ class FeedDefaultsTest {
     assertThat(
             new Subscription(1, "s", "g", "b:1", "t", "t", List.of("id"), "UTC", stored).mapping())
         .isEqualTo(
-            Mapping.of(
-                Map.of(
-                    "map",
-                    "id = ref",
-                    "keys_are_numbers",
-                    "true",
-                    "decimal_mark",
-                    ".")));
+            Mapping.of(Map.of("map", "id = ref", "keys_are_numbers", "true", "decimal_mark", ".")));
   }
 }
