@@ -83,7 +83,8 @@ public sealed interface Expr {
    * {@code like}, {@code coalesce}, {@code now} and {@code watermark}.
    *
    * @param identity keeps volatile calls that are written alike, such as two of {@code random()},
-   *     from being equal. A negative one marks a view's comparison. 0 for any other call.
+   *     from being equal. A negative one marks a view's comparison, and 1 an {@code arrival_time}
+   *     that must be known. 0 for any other call.
    */
   record Call(String function, List<Expr> arguments, Type type, int identity) implements Expr {
     public Call(String function, List<Expr> arguments, Type type) {

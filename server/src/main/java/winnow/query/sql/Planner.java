@@ -10,6 +10,7 @@ import winnow.base.row.Field;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.query.exec.Typing;
+import winnow.query.exec.function.DecisiveTimes;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.sql.rel.Lowering;
@@ -85,7 +86,7 @@ public final class Planner {
     }
     ExactKeys exact = new ExactKeys();
     return new Planned(
-        exact.apply(plan, keys),
+        DecisiveTimes.mark(exact.apply(plan, keys)),
         explain == Explain.NONE ? List.copyOf(fields) : EXPLAIN_FIELDS,
         statement.parameters().types(),
         arrays,

@@ -4,24 +4,33 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
 import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Stamp;
 import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Expr;
 
 /** {@code arrival_time(_seq)}: when a row was numbered. */
 final class ArrivalTimes implements Kernel {
+  static final String NAME = "arrival_time";
+
   private final LongFunction<@Nullable Stamp> stamps;
   private final long watermark;
+
+  /** See {@link DecisiveTimes}. */
+  private final boolean decisive;
 
   /** Neighbouring rows mostly share a stamp. */
   private @Nullable Stamp last;
 
-  private ArrivalTimes(CallContext context) {
+  private ArrivalTimes(Expr.Call call, CallContext context) {
+    this.decisive = DecisiveTimes.isMarked(call);
     this.stamps = context.stamps();
     this.watermark = context.bindings().watermark();
   }
 
   static void define(Library library) {
-    library.factory("arrival_time(int8) timestamptz", (_, context) -> new ArrivalTimes(context));
+    library.factory(NAME + "(int8) timestamptz", ArrivalTimes::new);
   }
 
   @Override
@@ -31,11 +40,24 @@ final class ArrivalTimes implements Kernel {
     long[] micros = new long[rows];
     boolean[] nulls = new boolean[rows];
     for (int row = 0; row < rows; row++) {
-      Stamp stamp = absent != null && absent[row] ? null : stampOf(seqs[row]);
+      boolean given = absent == null || !absent[row];
+      Stamp stamp = given ? stampOf(seqs[row]) : null;
       nulls[row] = stamp == null || stamp.isBlind();
+      if (decisive && given && nulls[row]) {
+        throw unknown(seqs[row]);
+      }
       micros[row] = stamp == null ? 0 : stamp.firstMillis() * 1000;
     }
     return new LongColumn(micros, nulls, rows);
+  }
+
+  private static WinnowException unknown(long seq) {
+    return new WinnowException(
+        SqlState.INVALID_PARAMETER,
+        "no arrival time is known for _seq " + seq + ", so it cannot decide which rows count",
+        "Filter by _seq instead, or say what an unknown time counts as, such as"
+            + " coalesce(arrival_time(_seq), now()). To find such rows, use arrival_time(_seq) IS"
+            + " NULL.");
   }
 
   private @Nullable Stamp stampOf(long seq) {
