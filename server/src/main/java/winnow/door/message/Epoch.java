@@ -48,11 +48,13 @@ public enum Epoch {
 
   /** Writes a count of this unit, which is in UTC or else in no zone. */
   public void write(long count, boolean utc, ByteSink out) {
-    if (ValueText.infinity(Debezium.infiniteTime(count), out)) {
-      return;
-    }
     long perSecond = Numerics.powerOfTen(decimals());
     long seconds = Math.floorDiv(count, perSecond);
+    // In a fine unit, a marker is also a time in 2262 or 1677, which a typed value may mean.
+    if (Math.abs(seconds) / 86_400 > NEVER.toEpochDay()
+        && ValueText.infinity(Debezium.infiniteTime(count), out)) {
+      return;
+    }
     ValueText.time(
         seconds, (count - seconds * perSecond) * Numerics.powerOfTen(9 - decimals()), utc, out);
   }

@@ -37,7 +37,8 @@ interface WholeType {
 
   private static WholeType debeziumsTime(Epoch unit) {
     return (count, field, into) -> {
-      if (!ValueText.infinity(Debezium.extremeTime(count), into.out())) {
+      if (!ValueText.infinity(Debezium.infiniteTime(count), into.out())
+          && !ValueText.infinity(Debezium.extremeTime(count), into.out())) {
         unit.write(count, false, into.out());
       }
       into.end(field, Held.TEXT);

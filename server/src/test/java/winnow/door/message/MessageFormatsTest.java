@@ -350,6 +350,16 @@ class MessageFormatsTest {
   }
 
   @Test
+  void aPlainTimestampThatHasTheCountOfAnInfinityKeepsItsTime() throws IOException {
+    String avro =
+        """
+        {"type": "record", "name": "T", "fields": [{"name": "trade_id", "type": "long"},
+          {"name": "at", "type": {"type": "long", "logicalType": "timestamp-micros"}}]}""";
+    byte[] message = Samples.avro(avro, "{\"trade_id\":1,\"at\":9223372036825200}");
+    expect(read("format:avro", avro, message), "1,,2262-04-11 23:47:16.8252+00");
+  }
+
+  @Test
   void debeziumsPlaceholderIsRefusedInEveryFormThatAColumnWouldTake() throws IOException {
     String word = "__debezium_unavailable_value";
     String base64 = "\"X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==\"";
