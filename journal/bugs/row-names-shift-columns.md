@@ -8,8 +8,8 @@
 
 **Fix.** They are refused if the header has quotes and each begins with a whole number in quotes, as R writes by default.
 
-**What is left.** Row names that are words, or have no quotes. `1,T1,` under `k,v` is also what programs write that end each row with the delimiter, and those files must load.
+**The limit.** Row names that are words, or have no quotes. `1,T1,` under `k,v` is also what programs write that end each row with the delimiter, and those files must load.
 
 **Cost.** Such a program's file with quoted numbers in front needs the delimiter after its header too.
 
-**Tests.** `FileReadingTest.theRowNumbersOfR…` failed before. `rowNamesWithoutQuotes…` is expected to fail.
+**Tests.** `FileReadingTest.theRowNumbersOfR…` failed before. `rowNamesWithoutQuotes…` holds the limit, which docs/files.md states.

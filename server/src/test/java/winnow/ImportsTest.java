@@ -43,6 +43,7 @@ class ImportsTest {
           "query.exchange",
           "query.engine",
           "door.copy",
+          "door.doubt",
           "door.message",
           "door.session",
           "door.pgwire",

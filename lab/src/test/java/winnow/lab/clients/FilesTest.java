@@ -104,7 +104,8 @@ class FilesTest {
         form(
             HEADER + "a,1/2/2026,Zürich,\"1,234.5\"\nb,3 Jan 2026,,\u22127.000",
             "--date-order=mdy"),
-        form(HEADER + "a,1767312000,Zürich,1234.499\nb,1767398400,,-7", "--epoch=seconds --round"),
+        form(
+            HEADER + "a,1767312000,Zürich,1234.499\nb,1767398400,,-7\n", "--epoch=seconds --round"),
         form(CLEAN.replace("\n", ",x\n"), "--skip-unknown-columns"),
         form(
             """

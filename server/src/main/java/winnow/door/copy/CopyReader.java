@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
@@ -19,6 +20,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Spans;
 import winnow.door.copy.Conversions.Bench;
+import winnow.door.copy.FileWatcher.HeaderForm;
 import winnow.rows.store.LogBlock;
 
 /** Reads COPY data into checked batches that have every column of the table. */
@@ -47,7 +49,7 @@ public final class CopyReader implements Batches {
   private int start;
   private int end;
   private boolean last;
-  private boolean checksHeaders;
+  private @Nullable FileWatcher watcher;
   private PointCheck points = new PointCheck(false);
 
   /** The buffers that other threads have been given to read, oldest first. */
@@ -67,10 +69,11 @@ public final class CopyReader implements Batches {
   }
 
   /**
-   * Has it refuse a header that disagrees with the columns' places, which PostgreSQL passes over.
+   * Has it read a file that is no COPY. It then also refuses a header that disagrees with the
+   * columns' places, which PostgreSQL passes over.
    */
-  public CopyReader checkingHeaders() {
-    checksHeaders = true;
+  public CopyReader asFile(FileWatcher watcher) {
+    this.watcher = watcher;
     return this;
   }
 
@@ -132,6 +135,9 @@ public final class CopyReader implements Batches {
       }
       if (cells.rows > 0 || last) {
         checkPoints(cells);
+        if (cells.rows == 0 && watcher != null) {
+          watcher.end();
+        }
         return cells.rows > 0;
       }
       if (end - start == capacity()) {
@@ -189,45 +195,67 @@ public final class CopyReader implements Batches {
       start = mark;
     }
     RowScanner scanner = new RowScanner(options);
-    LineSplitter lines = new LineSplitter(options, scanner, target, 1, null);
     if (options.header() == CopyOptions.Header.NONE || start == end) {
-      return lines;
+      return rowsFrom(1, scanner, null, HeaderForm.NONE);
     }
+    LineSplitter lines = new LineSplitter(options, scanner, target, 1, null, null);
     while (!scanner.scan(buffer, start, end, last)) {
       fill(1);
     }
     HeaderLine header = new HeaderLine(target.table(), scanner, buffer);
     List<String> names = new ArrayList<>();
     start = lines.header(buffer, start, names);
+    List<String> quoted =
+        IntStream.range(0, names.size()).filter(scanner::isQuoted).mapToObj(names::get).toList();
+    HeaderForm form =
+        new HeaderForm(quoted, watcher != null && names.size() > 1 && names.getLast().isEmpty());
+    if (form.endsWithDelimiter()) {
+      names.removeLast();
+    }
     if (options.header() == CopyOptions.Header.NAMES) {
-      Table table = target.table();
-      requirePlainNames(names, table);
-      target = target.withColumns(names.stream().map(n -> columnFor(table, n)).toList());
-      return new LineSplitter(
-          options,
-          scanner,
-          target,
-          lines.line(),
-          checksHeaders || options.quoting() != CopyOptions.Quoting.ANYWHERE ? header : null);
+      boolean spaced = isSpaced(names, target.table());
+      boolean dropsSpaces =
+          spaced && watcher != null && quoted.isEmpty() && options.nullText().isEmpty();
+      requirePlainNames(names, target.table(), spaced && !dropsSpaces);
+      target = target.withColumns(names.stream().map(this::columnFor).toList());
+      boolean mayBeJoined = watcher != null || options.quoting() != CopyOptions.Quoting.ANYWHERE;
+      LineSplitter rows = rowsFrom(lines.line(), scanner, mayBeJoined ? header : null, form);
+      if (dropsSpaces) {
+        rows.dropSpaces();
+      }
+      return rows;
     }
     if (options.header() == CopyOptions.Header.MATCH && !names.equals(target.names())) {
       String message = "the header line names " + names + ", expected " + target.names();
       throw target.locate(new WinnowException(SqlState.BAD_FILE, message), 1, null);
     }
-    if (!checksHeaders) {
+    if (watcher == null) {
       return lines;
     }
     if (scanner.end() == scanner.next()) {
       requireOnlyColumns(names);
     }
     requireOwnPlaces(names);
-    return new LineSplitter(options, scanner, target, lines.line(), header);
+    return rowsFrom(lines.line(), scanner, header, form);
+  }
+
+  private LineSplitter rowsFrom(
+      long line, RowScanner scanner, @Nullable HeaderLine notAgain, HeaderForm form) {
+    if (watcher != null) {
+      watcher.begin(target, form);
+    }
+    return new LineSplitter(options, scanner, target, line, notAgain, watcher);
+  }
+
+  private String columnFor(String name) {
+    String column = columnFor(target.table(), name);
+    return watcher == null || target.table().indexOf(column) >= 0 ? column : watcher.column(name);
   }
 
   /** For a header without a line end, which could be a whole file that has lost them. */
   private void requireOnlyColumns(List<String> names) {
     Table table = target.table();
-    if (names.stream().anyMatch(name -> table.indexOf(columnFor(table, name)) < 0)) {
+    if (names.stream().anyMatch(name -> table.indexOf(columnFor(name)) < 0)) {
       throw target.locate(
           new WinnowException(
               SqlState.BAD_FILE,
@@ -240,7 +268,7 @@ public final class CopyReader implements Batches {
 
   private void requireOwnPlaces(List<String> names) {
     for (int place = 0; place < names.size(); place++) {
-      int own = target.names().indexOf(columnFor(target.table(), names.get(place)));
+      int own = target.names().indexOf(columnFor(names.get(place)));
       if (own >= 0 && own != place) {
         throw target.locate(
             new WinnowException(
@@ -256,7 +284,13 @@ public final class CopyReader implements Batches {
     }
   }
 
-  private void requirePlainNames(List<String> names, Table table) {
+  private boolean isSpaced(List<String> names, Table table) {
+    return options.quoting() != CopyOptions.Quoting.ANYWHERE
+        && names.size() > 1
+        && names.stream().skip(1).allMatch(name -> name.startsWith(" ") && table.indexOf(name) < 0);
+  }
+
+  private void requirePlainNames(List<String> names, Table table, boolean spaced) {
     String first = names.getFirst();
     if (names.size() == 1 && table.indexOf(first) < 0 && first.matches("(?s).*[,;|\t].*")) {
       throw target.locate(
@@ -267,11 +301,7 @@ public final class CopyReader implements Batches {
           1,
           null);
     }
-    if (options.quoting() != CopyOptions.Quoting.ANYWHERE
-        && names.size() > 1
-        && names.stream()
-            .skip(1)
-            .allMatch(name -> name.startsWith(" ") && table.indexOf(name) < 0)) {
+    if (spaced) {
       throw target.locate(
           new WinnowException(
               SqlState.BAD_FILE,

@@ -6,6 +6,8 @@ import java.util.regex.Pattern;
 public final class DecimalMarks {
   public static final Pattern WITH_POINT = written(",", "\\.");
   public static final Pattern WITH_COMMA = written(".", ",");
+  private static final Pattern DATE_WITH_POINTS =
+      Pattern.compile("\\d{1,2}\\.\\d{1,2}\\.\\d{2,4}\\b.*");
 
   private DecimalMarks() {}
 
@@ -26,6 +28,11 @@ public final class DecimalMarks {
     }
     boolean point = WITH_POINT.matcher(value).matches();
     return point == WITH_COMMA.matcher(value).matches() ? 0 : point ? '.' : ',';
+  }
+
+  /** Whether it is written as 31.01.2026, which mostly goes with decimal commas. */
+  public static boolean isDateWithPoints(String value) {
+    return value.indexOf('.') > 0 && DATE_WITH_POINTS.matcher(value).matches();
   }
 
   /** The digits after the point, if it has only a sign, digits and one point; else -1. */

@@ -3,7 +3,10 @@ package winnow.door.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
@@ -22,6 +25,7 @@ public final class Doubts {
           "-?(?:\\d(?:\\.\\d{1,17})?[eE]\\+|\\d\\.\\d{1,17}[eE])(?:1[1-9]|[2-9]\\d)|-?\\d{16,40}\\.0");
   private static final Pattern NAMED_OFFSET =
       Pattern.compile("(?i)(?<![/a-z])(?:UTC?|GMT)[-+][0:]*+[1-9]");
+  private static final Pattern AMOUNT = Pattern.compile("\\W*+\\d[\\d\\W]*+");
   private static final int MAX_WORD_BYTES = 16;
   private static final char END_OF_DOS_FILE = 0x1a;
 
@@ -68,6 +72,52 @@ public final class Doubts {
         && !word.isEmpty()
         && "tsgTSG".indexOf(word.charAt(0)) >= 0
         && TOTAL.matcher(word).matches();
+  }
+
+  /**
+   * Whether a word for totals, which is the first value of its line, stands beside an amount or an
+   * empty value.
+   *
+   * @param quotedAsText whether the first cell has quotes that others lack. Amounts then say
+   *     nothing.
+   */
+  public static boolean isBesideAmounts(@Nullable String[] cells, int place, boolean quotedAsText) {
+    return place > 0
+        || Arrays.stream(cells)
+            .anyMatch(
+                cell ->
+                    cell == null
+                        || cell.isEmpty()
+                        || (!quotedAsText && AMOUNT.matcher(cell).matches()));
+  }
+
+  /** For a header all in quotes: whether that shows a program that puts every value in quotes. */
+  public static boolean someNeedNoQuotes(List<String> names, char delimiter) {
+    return names.stream()
+        .filter(name -> !name.startsWith(" ") && !name.equals("\\N"))
+        .anyMatch(CharMatcher.anyOf(delimiter + "\"\r\n")::matchesNoneOf);
+  }
+
+  /** R numbers rows in quotes, and leaves that column out of the header. */
+  public static boolean isRowNumber(String value) {
+    return value.matches("[1-9]\\d*");
+  }
+
+  public static WinnowException rowNames() {
+    return new WinnowException(
+        SqlState.BAD_FILE,
+        "its lines have one more value than its header: R's row names, or an empty last one",
+        "In R, say row.names = FALSE. Otherwise end the header with the delimiter too.");
+  }
+
+  /** Refuses a bytea that is not in hexadecimal, and yet has a backslash. */
+  public static void requireClearBytes(String value) {
+    if (value.contains("\\") && !value.strip().startsWith("\\x")) {
+      throw new WinnowException(
+          SqlState.BAD_FILE,
+          "a backslash in a bytea could be a byte, or begin one of PostgreSQL's escapes",
+          "Write the value in hexadecimal, or send a file with such escapes by COPY.");
+    }
   }
 
   /** A spreadsheet shows, and saves, numbers of 12 digits or more as 1.23457E+15. */

@@ -35,6 +35,7 @@ final class LineSplitter implements RowSplitter {
   private final Quoting quoting;
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
+  private final boolean emptyIsNull;
   private final boolean slow;
   private final boolean hasHeader;
 
@@ -46,6 +47,12 @@ final class LineSplitter implements RowSplitter {
   /** The header, if no row may look like it. */
   private final @Nullable HeaderLine notAgain;
 
+  private final @Nullable FileWatcher watcher;
+
+  /** Whether the rows of a file end with the delimiter, as its first has shown. */
+  private @Nullable Boolean endWithDelimiter;
+
+  private boolean spaced;
   private long line;
   private boolean ended;
 
@@ -54,7 +61,9 @@ final class LineSplitter implements RowSplitter {
       RowScanner scanner,
       Target target,
       long firstLine,
-      @Nullable HeaderLine notAgain) {
+      @Nullable HeaderLine notAgain,
+      @Nullable FileWatcher watcher) {
+    this.watcher = watcher;
     this.notAgain = notAgain;
     this.scanner = scanner;
     quoting = options.quoting();
@@ -68,10 +77,12 @@ final class LineSplitter implements RowSplitter {
     marks = new Marks(delimiter, special);
     forceNull = CopyOptions.covered(options.forceNull(), columns);
     forceNotNull = CopyOptions.covered(options.forceNotNull(), columns);
+    emptyIsNull = nullBytes == 0 && options.forceNotNull().isEmpty();
     slow =
         quoting == Quoting.UNSTATED
             || quoting == Quoting.NOWHERE
             || notAgain != null
+            || watcher != null
             || !options.forceNull().isEmpty()
             || !options.forceNotNull().isEmpty();
     hasHeader = options.header() != CopyOptions.Header.NONE;
@@ -83,6 +94,11 @@ final class LineSplitter implements RowSplitter {
         keys.add(new KeyColumn(place, check));
       }
     }
+  }
+
+  /** For a file whose header has shown that a space follows each delimiter. */
+  void dropSpaces() {
+    spaced = true;
   }
 
   @Override
@@ -273,6 +289,9 @@ final class LineSplitter implements RowSplitter {
         return INCOMPLETE;
       }
       if (!isPassedOver(bytes, from)) {
+        if (spaced) {
+          scanner.dropSpaces(bytes);
+        }
         requireRow(bytes, from);
         add(bytes, cells);
       }
@@ -290,6 +309,10 @@ final class LineSplitter implements RowSplitter {
   /** COPY's end marker, an empty line after it, or a blank one in a file with several columns. */
   private boolean isPassedOver(byte[] bytes, int from) {
     int length = scanner.end() - from;
+    if (watcher != null && emptyIsNull && length > 0 && length == scanner.values() - 1) {
+      // Only delimiters, which spreadsheets write for an empty row. It would have no key.
+      return true;
+    }
     if (quoting != Quoting.ANYWHERE) {
       return columns.size() > 1 && scanner.isBlank(bytes);
     }
@@ -300,7 +323,7 @@ final class LineSplitter implements RowSplitter {
   }
 
   private void requireRow(byte[] bytes, int from) {
-    if (ended || scanner.values() != columns.size()) {
+    if (ended || !hasRightWidth()) {
       throw malformed(bytes, from, scanner.end());
     }
     scanner.requireClearNulls(bytes);
@@ -317,6 +340,18 @@ final class LineSplitter implements RowSplitter {
     }
   }
 
+  private boolean hasRightWidth() {
+    int width = columns.size();
+    boolean oneMore =
+        watcher != null
+            && scanner.values() == width + 1
+            && scanner.start(width) == scanner.end(width);
+    if (endWithDelimiter == null) {
+      endWithDelimiter = oneMore;
+    }
+    return endWithDelimiter ? oneMore : scanner.values() == width;
+  }
+
   private void add(byte[] bytes, Cells cells) {
     for (int column = 0; column < cells.columns.length; column++) {
       boolean bareNull = scanner.isNull(bytes, column);
@@ -325,6 +360,9 @@ final class LineSplitter implements RowSplitter {
           bareNull ? !forceNotNull[column] : forceNull[column] && scanner.isNull(bytes, column);
       cells.columns[column][cells.rows] =
           isNull ? Spans.NULL : Spans.of(scanner.start(column), scanner.end(column));
+    }
+    if (watcher != null) {
+      watcher.row(line, scanner, bytes, column -> cells.columns[column][cells.rows] == Spans.NULL);
     }
     cells.ascii = false;
     cells.lines[cells.rows++] = line;
@@ -337,7 +375,9 @@ final class LineSplitter implements RowSplitter {
             ? "data after the end-of-data marker \\."
             : values > columns.size()
                 ? "extra data after last expected column"
-                : "missing data for column \"" + columns.get(values) + "\"";
+                : values == columns.size()
+                    ? "the first row ends with an extra delimiter, and this one does not"
+                    : "missing data for column \"" + columns.get(values) + "\"";
     String hint =
         from == to
             ? "The line is empty."

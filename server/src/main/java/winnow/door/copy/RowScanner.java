@@ -130,6 +130,22 @@ public final class RowScanner {
     }
   }
 
+  /** For a file with a space after each delimiter: takes it off the values, not yet decoded. */
+  void dropSpaces(byte[] bytes) {
+    for (int value = 1; value < Math.min(values, MAX_VALUES); value++) {
+      if (!encoded[value] && starts[value] < ends[value] && bytes[starts[value]] == ' ') {
+        String rest = new String(bytes, ++starts[value], ends[value] - starts[value], UTF_8);
+        if (rest.startsWith("\"")) {
+          throw new WinnowException(
+              SqlState.BAD_FILE,
+              "there is a space before a quoted value",
+              "Remove the spaces after the delimiters.");
+        }
+        starts[value] = rest.isBlank() ? ends[value] : starts[value];
+      }
+    }
+  }
+
   boolean isNullText(byte[] bytes, int from, int to) {
     return to - from == nullText.length
         && Arrays.equals(bytes, from, to, nullText, 0, nullText.length);

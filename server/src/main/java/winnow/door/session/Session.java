@@ -113,7 +113,13 @@ public final class Session implements AutoCloseable {
     transaction = new Transaction(node, this);
     Map<String, String> settings = new HashMap<>(ofRole);
     given.forEach((name, value) -> settings.put(name.toLowerCase(Locale.ROOT), value));
-    variables = new Variables(login.user(), may(Right.ADMIN), Priority.of(ofRole), settings);
+    variables =
+        new Variables(
+            login.user(),
+            may(Right.ADMIN),
+            Priority.of(ofRole),
+            ofRole.getOrDefault("timezone", "UTC"),
+            settings);
   }
 
   /**

@@ -40,6 +40,9 @@ public record Variable(String name, String initial, Function<String, @Nullable S
           "standard_conforming_strings",
           "TimeZone");
 
+  /** The role's own TimeZone, which many drivers replace at login. It can only be read. */
+  public static final String ROLE_ZONE = "winnow.role_time_zone";
+
   private static final int MAX_ZONE_HOURS = 18;
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|d)?");
   private static final Map<String, Long> MILLIS =
@@ -83,6 +86,7 @@ public record Variable(String name, String initial, Function<String, @Nullable S
               fixed("server_version", "15.0"),
               fixed("server_version_num", "150000"),
               fixed("winnow.release", Release.OWN.name()),
+              fixed(ROLE_ZONE, "UTC"),
               fixed("server_encoding", "UTF8"),
               fixed("integer_datetimes", "on"),
               fixed("in_hot_standby", "off"),

@@ -36,11 +36,17 @@ public final class Variables {
 
   public record Mark(TreePMap<String, String> lasting, TreePMap<String, String> current) {}
 
+  /** The {@code given} settings include those of the role that the login has not replaced. */
   public Variables(
-      String user, boolean admin, Priority highestPriority, Map<String, String> given) {
+      String user,
+      boolean admin,
+      Priority highestPriority,
+      String roleZone,
+      Map<String, String> given) {
     this.highestPriority = highestPriority;
     TreePMap<String, String> values =
         DEFAULTS
+            .plus(Variable.ROLE_ZONE, roleZone)
             .plus("current_user", user)
             .plus("session_authorization", user)
             .plus("is_superuser", admin ? "on" : "off");

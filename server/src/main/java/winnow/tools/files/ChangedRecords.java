@@ -35,6 +35,16 @@ abstract class ChangedRecords implements Records {
   }
 
   @Override
+  public boolean isDelimited() {
+    return source.isDelimited();
+  }
+
+  @Override
+  public @Nullable Place openEnd() {
+    return source.openEnd();
+  }
+
+  @Override
   public @Nullable FieldNode root() {
     return source.root();
   }

@@ -2,7 +2,6 @@ package winnow.tools.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -11,7 +10,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,6 @@ import winnow.rows.segment.Rows;
  * over the lines that cannot be rows.
  */
 final class CsvRecords implements Records {
-  private static final Pattern AMOUNT = Pattern.compile("\\W*+\\d[\\d\\W]*+");
   private static final int FIRST_LINES = 30;
 
   private final TextFile file;
@@ -94,9 +91,7 @@ final class CsvRecords implements Records {
             && !Arrays.asList(header.given()).contains(null)
             && (delimiter != '\t'
                 || ahead.stream().allMatch(line -> hasQuotes(line) || isBlank(line)))
-            && named.stream()
-                .filter(name -> !name.startsWith(" ") && !name.equals("\\N"))
-                .anyMatch(CharMatcher.anyOf(delimiter + "\"\r\n")::matchesNoneOf);
+            && Doubts.someNeedNoQuotes(named, delimiter);
     this.spaced =
         header != null
             && named.size() > 1
@@ -166,9 +161,7 @@ final class CsvRecords implements Records {
         && rows.stream()
             .allMatch(row -> row.cells().length == width + 1 && row.cells()[width] == null)) {
       if (hasQuotes(header) && rows.stream().allMatch(CsvRecords::beginsWithRowName)) {
-        throw Problems.of(
-            "its lines have one more value than its header: R's row names, or an empty last one",
-            "In R, say row.names = FALSE. Otherwise end the header with the delimiter too.");
+        throw Doubts.rowNames();
       }
       return Stream.concat(names.stream(), Stream.of("")).toList();
     }
@@ -177,9 +170,8 @@ final class CsvRecords implements Records {
     return spare ? names.subList(0, width - 1) : names;
   }
 
-  /** R numbers rows in quotes, and leaves that column out of the header. */
   private static boolean beginsWithRowName(Line row) {
-    return row.given()[0] != null && Headers.names(row).getFirst().matches("[1-9]\\d*");
+    return row.given()[0] != null && Doubts.isRowNumber(Headers.names(row).getFirst());
   }
 
   private static boolean hasQuotes(Line line) {
@@ -202,6 +194,20 @@ final class CsvRecords implements Records {
   @Override
   public boolean hintsAtDecimalComma() {
     return delimiter == ';';
+  }
+
+  @Override
+  public boolean isDelimited() {
+    return true;
+  }
+
+  @Override
+  public @Nullable Place openEnd() {
+    if (table == null || width == 0 || reading.skipFooter != null || !rows.endsOpenly()) {
+      return null;
+    }
+    return new Place(
+        rows.line(), header == null ? width - 1 : Headers.column(table, names.getLast()));
   }
 
   @Override
@@ -332,13 +338,7 @@ final class CsvRecords implements Records {
         && !reading.allRows
         && line.given()[place] == null
         && Doubts.namesTotals(first)
-        && (place > 0
-            || Arrays.stream(cells)
-                .anyMatch(
-                    cell ->
-                        cell == null
-                            || cell.isEmpty()
-                            || (!onlyFirstQuoted && AMOUNT.matcher(cell).matches())))
+        && Doubts.isBesideAmounts(cells, place, onlyFirstQuoted)
         && !(reading.lastIsRow() && skipToEnd())) {
       throw Problems.of(
           "line " + line.line() + " looks like a row of totals",

@@ -58,12 +58,6 @@ final class Dates {
     return isPlainIso(value, kind) && (reading.round || !Times.hasNanoseconds(value));
   }
 
-  /** Whether it is written as 31.01.2026, which mostly goes with decimal commas. */
-  static boolean hasPoints(String value) {
-    Matcher date = YEAR_LAST.matcher(value);
-    return date.matches() && date.group(2).equals(".");
-  }
-
   static String clean(String value, Kind kind, Reading reading) {
     String text = isPlainIso(value, kind) ? value : restate(value, reading);
     if (!reading.round && Times.hasNanoseconds(text)) {

@@ -4,6 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -28,6 +28,9 @@ import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
 import winnow.door.copy.Target;
+import winnow.door.doubt.Doubt;
+import winnow.door.doubt.SeenDecimals;
+import winnow.door.doubt.Trailers;
 import winnow.door.message.FieldNode;
 
 /** Reads a load's files through before any row is sent, since a wrong row wins its key for good. */
@@ -37,7 +40,10 @@ final class LoadCheck {
 
   private static final int MAX_THREADS = 4;
 
-  private record Checking(int rows, CompletableFuture<Optional<Trailers.Survey>> result) {}
+  private record Checking(int rows, CompletableFuture<Checked> result) {}
+
+  /** The survey is null if the file can have no trailer. */
+  private record Checked(Trailers.@Nullable Survey survey, SeenDecimals decimals) {}
 
   private final Table table;
   private final Reading reading;
@@ -50,6 +56,7 @@ final class LoadCheck {
   private final ClientMemory memory = ClientMemory.of(MEMORY_BYTES);
   private final Set<Integer> columnsInFiles = new HashSet<>();
   private ClosedPeriod closed = ClosedPeriod.NONE;
+  private @Nullable KeyTimes keyTimes;
   private @Nullable Path withCommas;
 
   /** A number that was read with a point which nothing in its file shows, and that file. */
@@ -73,9 +80,14 @@ final class LoadCheck {
     closed = period;
   }
 
+  /** For a role whose zone is not that of the load. */
+  void requireOffsetsInKeys(String roleZone) {
+    keyTimes = new KeyTimes(table, roleZone);
+  }
+
   /** Throws unless the file has one reading, and the table would take all of its rows. */
   void read(Input input, @Nullable PieceSpool spool) throws IOException, SQLException {
-    List<Trailers.Doubt> doubts = new ArrayList<>();
+    List<Doubt> doubts = new ArrayList<>();
     if (reading.leavesOut()) {
       progress.show("checking " + input.name(), 0, rows);
       WholeFiles.Findings whole = wholeFiles.read(input);
@@ -102,17 +114,18 @@ final class LoadCheck {
       refuseUnusedFolders(
           input, names.stream().filter(name -> !records.unusedNames().contains(name)).toList());
       PieceSpool.KeptFile kept = spool == null ? null : spool.begin(input, file.fields());
-      checkPieces(
-          file,
-          target,
-          places,
-          !records.hasOnlyRows(),
-          piece -> {
-            if (kept != null) {
-              kept.add(piece);
-            }
-            progress.show("checking " + input.name(), records.progress(), rows);
-          });
+      SeenDecimals decimals =
+          checkPieces(
+              file,
+              target,
+              places,
+              !records.hasOnlyRows(),
+              piece -> {
+                if (kept != null) {
+                  kept.add(piece);
+                }
+                progress.show("checking " + input.name(), records.progress(), rows);
+              });
       leftOut += records.leftOut();
       List<String> unused = records.unusedNames();
       names.stream()
@@ -122,11 +135,23 @@ final class LoadCheck {
       // A total may also be of only the rows that are kept.
       doubts.addAll(0, trailers.endFile(reading.lastIsRow()));
       compareMarks(input, file.numbers());
-    }
-    if (!reading.allRows && !doubts.isEmpty()) {
-      try (Records again = input.open(reading, table)) {
-        QuotedRows.require(doubts, again);
+      if (!reading.allRows && !doubts.isEmpty()) {
+        try (Records again = input.open(reading, table)) {
+          QuotedRows.require(doubts, again);
+        }
       }
+      requireClearAmounts(records, file.numbers(), decimals);
+    }
+  }
+
+  private static void requireClearAmounts(Records records, Numbers numbers, SeenDecimals decimals) {
+    if (records.isDelimited() && numbers.assumed() != null) {
+      decimals.requireClearPoint(false, Numbers.SAY_WHICH);
+    }
+    Records.Place end = records.openEnd();
+    if (end != null) {
+      decimals.requireWhole(
+          end.line(), end.column(), "If that line is whole, say --skip-footer 0.");
     }
   }
 
@@ -153,40 +178,50 @@ final class LoadCheck {
   }
 
   /** Checks on several threads, and takes the results, or the first error, in the file's order. */
-  private void checkPieces(
+  private SeenDecimals checkPieces(
       FileRows file, Target target, int[] places, boolean mayHaveTrailers, Consumer<Piece> alsoTo)
       throws IOException, SQLException {
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_THREADS);
     Deque<Checking> begun = new ArrayDeque<>();
+    SeenDecimals decimals = new SeenDecimals(table.fields());
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       file.forEachPiece(
           PIECE_BYTES,
           piece -> {
-            Supplier<Optional<Trailers.Survey>> check =
+            Supplier<Checked> check =
                 () -> {
                   parse(piece, target);
-                  return mayHaveTrailers
-                      ? Optional.of(trailers.survey(piece, places))
-                      : Optional.empty();
+                  if (keyTimes != null) {
+                    Target open = target.refusing(ClosedPeriod.NONE);
+                    keyTimes.requireOffsets(piece, zone -> reader(piece, open, zone));
+                  }
+                  SeenDecimals own = new SeenDecimals(table.fields());
+                  return new Checked(
+                      mayHaveTrailers
+                          ? trailers.survey(piece.text(), piece.lines(), places, own::add)
+                          : null,
+                      own);
                 };
             begun.add(
                 new Checking(piece.lines().length, CompletableFuture.supplyAsync(check, pool)));
             alsoTo.accept(piece);
-            takeResults(begun, 2 * threads, places);
+            takeResults(begun, 2 * threads, places, decimals);
           });
     } finally {
-      takeResults(begun, 0, places);
+      takeResults(begun, 0, places, decimals);
     }
+    return decimals;
   }
 
-  private void takeResults(Deque<Checking> begun, int leave, int[] places) {
+  private void takeResults(Deque<Checking> begun, int leave, int[] places, SeenDecimals decimals) {
     while (begun.size() > leave) {
       Checking oldest = begun.removeFirst();
       try {
-        WinnowException.await(oldest.result)
-            .ifPresent(
-                survey ->
-                    trailers.add(survey, places, begun.stream().mapToInt(Checking::rows).sum()));
+        Checked checked = WinnowException.await(oldest.result);
+        if (checked.survey != null) {
+          trailers.add(checked.survey, places, begun.stream().mapToInt(Checking::rows).sum());
+          decimals.addAll(checked.decimals);
+        }
       } catch (WinnowException first) {
         begun.clear();
         throw first;
@@ -195,12 +230,15 @@ final class LoadCheck {
     }
   }
 
-  /** With the code that a node runs. Any thread may call it. */
-  private void parse(Piece piece, Target target) {
+  private CopyReader reader(Piece piece, Target target, ZoneId zone) {
     ByteArrayInputStream text =
         new ByteArrayInputStream(piece.text().array(), 0, piece.text().size());
-    try (CopyReader reader =
-        new CopyReader(text::read, target, CopyOptions.of(Map.of()), reading.zone, memory)) {
+    return new CopyReader(text::read, target, CopyOptions.of(Map.of()), zone, memory);
+  }
+
+  /** With the code that a node runs. Any thread may call it. */
+  private void parse(Piece piece, Target target) {
+    try (CopyReader reader = reader(piece, target, reading.zone())) {
       for (Batch batch = reader.next(); batch != null; batch = reader.next()) {
         if (reading.dryRun) {
           summary.add(batch);

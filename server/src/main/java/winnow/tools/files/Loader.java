@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Times;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.door.session.Variable;
 
 /** Loads files into a table: checks them all, and then sends them one after another. */
 public final class Loader {
@@ -62,6 +64,10 @@ public final class Loader {
     LoadCheck check =
         new LoadCheck(planned, reading, known != null ? null : plan.guessed(), progress);
     check.refuse(closedPeriod(planned));
+    String roleZone = reading.statedZone == null ? roleZone() : "UTC";
+    if (!Objects.requireNonNull(Times.zone(roleZone)).normalized().equals(ZoneOffset.UTC)) {
+      check.requireOffsetsInKeys(roleZone);
+    }
     forEach(inputs, input -> check.read(input, spool));
     forEach(inputs, Input::requireUnchanged);
     Summary summary = check.finish();
@@ -92,6 +98,14 @@ public final class Loader {
         progress.clear();
       }
     }
+  }
+
+  /**
+   * The driver sets a zone of its own at login, and so hides the role's. 0.7.0 does not tell it.
+   */
+  private String roleZone() throws SQLException, IOException {
+    String sql = "SELECT coalesce(current_setting('%s', true), 'UTC')";
+    return client.query(sql.formatted(Variable.ROLE_ZONE), row -> row.getString(1)).getFirst();
   }
 
   private ClosedPeriod closedPeriod(Table table) throws SQLException, IOException {

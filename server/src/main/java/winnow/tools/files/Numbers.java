@@ -20,8 +20,7 @@ import winnow.door.copy.KeyCheck;
  * unasked.
  */
 final class Numbers {
-  private static final String SAY_WHICH =
-      "Say --decimal-mark . or --decimal-mark , for the whole file.";
+  static final String SAY_WHICH = "Say --decimal-mark . or --decimal-mark , for the whole file.";
 
   private final boolean round;
   private boolean commaLikely;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import winnow.door.doubt.Doubt;
 import winnow.tools.files.Records.Line;
 
 /** Finds the header of a joined file whose columns are not those of the first. */
@@ -49,7 +50,7 @@ final class OtherHeaders {
           "line "
               + line.line()
               + " looks like a header with other columns than the first: "
-              + QuotedRows.shown(String.join(",", Headers.names(line))),
+              + Doubt.shown(String.join(",", Headers.names(line))),
           "Load the files that were joined one by one. If it is a row, say --all-rows.");
     }
   }

@@ -159,8 +159,8 @@ final class PartitionedRecords extends ChangedRecords {
   private String stored(String value, Type type) {
     String clean = type.kind().isTime() ? Dates.clean(value, type.kind(), reading) : value;
     ByteSink text = new ByteSink(0);
-    ValueWriter.text(type, reading.zone)
-        .write(ValueReader.parse(type, reading.zone, clean), 0, text);
+    ValueWriter.text(type, reading.zone())
+        .write(ValueReader.parse(type, reading.zone(), clean), 0, text);
     return text.toString();
   }
 }

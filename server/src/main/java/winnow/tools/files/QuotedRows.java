@@ -2,7 +2,6 @@ package winnow.tools.files;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,16 +20,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import winnow.base.value.ByteSink;
-import winnow.door.copy.Doubts;
+import winnow.door.doubt.Doubt;
+import winnow.door.doubt.Trailers;
 import winnow.tools.files.Records.Line;
-import winnow.tools.files.Trailers.Doubt;
 
 /**
  * How delimited text says that a line which looks like a trailer is a row: all its values are in
  * quotes, although other rows' are not. An export writes such rows so, and a load believes it.
  */
 final class QuotedRows {
-  private static final int SHOWN_CHARS = 120;
   private static final int PIECE_BYTES = 1 << 18;
 
   private static final int MAX_THREADS = 6;
@@ -65,31 +63,22 @@ final class QuotedRows {
     }
     for (Doubt doubt : doubts) {
       Line line = doubted.get(doubt.line());
-      if (line == null || !isMarked(line, bare)) {
-        String values = line == null ? doubt.text() : String.join(",", Headers.names(line));
-        throw Problems.of(
-            "line %d could be a trailer, a total or an opening record, since %s: %s"
-                .formatted(doubt.line(), doubt.reason(), shown(values)),
+      Doubt written = line == null ? doubt : asWritten(doubt, line);
+      if (!written.isMarkedAsRow(bare)) {
+        throw written.refusal(
+            "line",
             Footer.SAY
                 + " Remove such a line elsewhere. If it is a row, say --skip-footer 0 for the last line, or --all-rows.");
       }
     }
   }
 
-  /** A file's text, fit for one line of a terminal. */
-  static String shown(String text) {
-    return Ascii.truncate(text.strip(), SHOWN_CHARS, "...").replaceAll("\\p{Cc}+", " ");
-  }
-
-  /** For a word such as Total, its own quotes are enough. */
-  private static boolean isMarked(Line line, BitSet bareElsewhere) {
-    List<String> values = Headers.names(line);
-    boolean allQuoted =
-        IntStream.range(0, values.size())
-            .allMatch(cell -> line.cells()[cell] == null || line.given()[cell] != null);
-    return bareElsewhere.stream()
+  private static Doubt asWritten(Doubt doubt, Line line) {
+    BitSet quoted = new BitSet();
+    IntStream.range(0, line.cells().length)
         .filter(cell -> line.given()[cell] != null)
-        .anyMatch(cell -> allQuoted || Doubts.namesTotals(values.get(cell)));
+        .forEach(quoted::set);
+    return new Doubt(doubt.line(), doubt.reason(), Headers.names(line), quoted);
   }
 
   private static Set<Long> lines(List<Doubt> doubts) {
@@ -100,7 +89,7 @@ final class QuotedRows {
   static Set<Long> find(InputStream export, char delimiter) throws IOException, SQLException {
     List<Doubt> doubts = doubts(new ExportBlocks(export, delimiter, PIECE_BYTES));
     // Between tabs, quotes around a lone value could be text, unless the header has them too.
-    return delimiter == '\t' && doubts.stream().anyMatch(doubt -> doubt.values() < 2)
+    return delimiter == '\t' && doubts.stream().anyMatch(doubt -> doubt.filled() < 2)
         ? Sets.union(lines(doubts), Set.of(0L))
         : lines(doubts);
   }
@@ -120,15 +109,19 @@ final class QuotedRows {
         for (; block != null && begun.size() <= 2 * threads; block = blocks.next()) {
           ExportBlocks.Lines lines = block;
           begun.add(
-              new Surveying(
-                  lines.count(),
-                  pool.submit(() -> trailers.survey(lines.toPiece(places.length), places))));
+              new Surveying(lines.count(), pool.submit(() -> survey(trailers, lines, places))));
         }
         Trailers.Survey oldest = ReadAhead.await(begun.remove().survey);
         trailers.add(oldest, places, begun.stream().mapToInt(Surveying::rows).sum());
       }
     }
     return trailers.endFile(false);
+  }
+
+  private static Trailers.Survey survey(Trailers trailers, ExportBlocks.Lines lines, int[] places)
+      throws IOException {
+    Piece piece = lines.toPiece(places.length);
+    return trailers.survey(piece.text(), piece.lines(), places, (_, _) -> {});
   }
 
   /** Copies an export, with quotes around each value of the rows that {@link #find} gave. */

@@ -154,7 +154,7 @@ public final class Reading {
       names = "--time-zone",
       paramLabel = "ZONE",
       description = "Of times that name none, in a timestamptz column. Default: UTC.")
-  ZoneId zone = ZoneOffset.UTC.normalized();
+  @Nullable ZoneId statedZone;
 
   @Option(
       names = "--time-of-day",
@@ -233,8 +233,13 @@ public final class Reading {
     return skipFooter != null && skipFooter == 0;
   }
 
+  ZoneId zone() {
+    return statedZone == null ? ZoneOffset.UTC : statedZone;
+  }
+
   /** The zone under a name that SQL reads the same way. */
   public String zoneName() {
+    ZoneId zone = zone();
     if (zone.equals(ZoneOffset.UTC)) {
       return "UTC";
     }

@@ -34,6 +34,9 @@ interface Records extends Closeable {
    */
   record WholeRow(Line line, boolean kept, List<SkippedFields.Value> skipped) {}
 
+  /** A place in a file: a line, and a column of the table. */
+  record Place(long line, int column) {}
+
   /** The columns' names as the file spells them; none if the file goes by position. */
   List<String> names();
 
@@ -49,6 +52,16 @@ interface Records extends Closeable {
 
   default boolean hintsAtDecimalComma() {
     return false;
+  }
+
+  /** Whether it is CSV or the like, the one format that does not say how numbers are written. */
+  default boolean isDelimited() {
+    return false;
+  }
+
+  /** After the last row: the value in which the file ends, if nothing shows that it is whole. */
+  default @Nullable Place openEnd() {
+    return null;
   }
 
   /** What the mapping wants of the rows, if they go through one. */

@@ -13,6 +13,8 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.Texts;
+import winnow.door.copy.DecimalMarks;
+import winnow.door.copy.Doubts;
 import winnow.door.copy.KeyCheck;
 import winnow.tools.files.Records.Line;
 
@@ -69,7 +71,7 @@ final class RowEncoder {
         }
       }
       if (Arrays.stream(line.cells())
-          .anyMatch(cell -> cell != null && Dates.hasPoints(cell.strip()))) {
+          .anyMatch(cell -> cell != null && DecimalMarks.isDateWithPoints(cell.strip()))) {
         numbers.doubtPoint();
       }
     }
@@ -205,10 +207,8 @@ final class RowEncoder {
       Numbers.requireExact(cell, given, field.type());
     }
     String value = asItIs ? cell : cell.strip();
-    if (kind == Kind.BYTEA && asItIs && value.contains("\\")) {
-      throw Problems.of(
-          "a backslash in a bytea could be a byte, or begin one of PostgreSQL's escapes",
-          "Write the value in hexadecimal, or send a file with such escapes by COPY.");
+    if (kind == Kind.BYTEA) {
+      Doubts.requireClearBytes(value);
     } else if (kind.isTime()) {
       value = Dates.clean(value, kind, reading);
     } else if (kind.isNumber()) {

@@ -110,6 +110,11 @@ final class ScannedRows {
     return line;
   }
 
+  /** Whether neither a line end nor a quote follows the row's last value. */
+  boolean endsOpenly() {
+    return line > 0 && scanner.end() == scanner.next() && !scanner.isQuoted(width() - 1);
+  }
+
   boolean isOneLine() {
     return scanner.lines() == 1;
   }

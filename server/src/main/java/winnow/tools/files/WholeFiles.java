@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import winnow.base.row.Table;
 import winnow.door.copy.DecimalMarks;
+import winnow.door.doubt.Doubt;
+import winnow.door.doubt.SeenValue;
+import winnow.door.doubt.Trailers;
 import winnow.door.message.SkippedFields;
 import winnow.tools.files.Records.Line;
 import winnow.tools.files.Records.WholeRow;
@@ -28,7 +31,7 @@ final class WholeFiles {
   private static final int MAX_WAITING_CHARS = 1 << 20;
 
   /** What one file has shown. */
-  record Findings(Numbers.Known decimalMark, List<Trailers.Doubt> doubts) {}
+  record Findings(Numbers.Known decimalMark, List<Doubt> doubts) {}
 
   /** A value, with the place of its column: in the table, or after the table's. */
   private record Value(int column, String text, boolean isNumber) {}

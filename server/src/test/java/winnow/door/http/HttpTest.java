@@ -212,7 +212,12 @@ class HttpTest {
           .contains("header of another file", "line 3");
     }
     assertThat(node.rows()).isEmpty();
-    assertThat(post("/tables/deals/rows", first + "T2,seller,buyer\nid,id,id\n", TYPE, "text/csv"))
+    assertThat(
+            post(
+                "/tables/deals/rows?all_rows=true",
+                first + "T2,seller,buyer\nid,id,id\n",
+                TYPE,
+                "text/csv"))
         .startsWith("200");
   }
 

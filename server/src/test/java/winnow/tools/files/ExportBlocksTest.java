@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import winnow.door.doubt.Doubt;
 
 class ExportBlocksTest {
   /** Ordinary rows, a few of other looks, and here and there the total so far. */
@@ -30,7 +31,7 @@ class ExportBlocksTest {
     return text.toString().getBytes(UTF_8);
   }
 
-  private static List<Trailers.Doubt> doubts(byte[] export, int blockBytes) throws Exception {
+  private static List<Doubt> doubts(byte[] export, int blockBytes) throws Exception {
     return QuotedRows.doubts(new ExportBlocks(new ByteArrayInputStream(export), ',', blockBytes));
   }
 
@@ -39,7 +40,7 @@ class ExportBlocksTest {
     int doubted = 0;
     for (int seed = 0; seed < 40; seed++) {
       byte[] export = export(new Random(seed));
-      List<Trailers.Doubt> rowByRow = doubts(export, export.length);
+      List<Doubt> rowByRow = doubts(export, export.length);
       doubted += rowByRow.size();
       for (int blockBytes : new int[] {10, 700, 5000}) {
         assertThat(doubts(export, blockBytes)).as("seed %d", seed).isEqualTo(rowByRow);

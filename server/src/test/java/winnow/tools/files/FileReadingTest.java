@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import winnow.KnownBug;
+import winnow.StatedLimit;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 
@@ -266,16 +266,23 @@ class FileReadingTest {
 
   @Test
   void aLonePointBetweenTabsIsNotAssumed() {
-    KnownBug.shows(
+    StatedLimit.shows(
         "to raise a throwable",
-        () -> assertThatThrownBy(() -> read(SUMS, write("k\tv\nx\t1.250"), "")));
+        () -> assertThatThrownBy(() -> DryRuns.rows(SUMS, "", write("k\tv\nx\t1.250"))));
   }
 
   @Test
   void rowNamesWithoutQuotesAreNotTakenForTheFirstColumn() {
-    KnownBug.shows(
+    StatedLimit.shows(
         "to raise a throwable",
         () -> assertThatThrownBy(() -> read(TEXTS, write("k,v\n1,T1,\n2,T2,"), "")));
+  }
+
+  @Test
+  void aCutInsideAWholeAmountIsNoticed() {
+    StatedLimit.shows(
+        "to raise a throwable",
+        () -> assertThatThrownBy(() -> DryRuns.rows(SUMS, "", write("k,v\nB1,70\nB2,12"))));
   }
 
   @Test

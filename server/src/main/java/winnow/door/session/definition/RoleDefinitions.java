@@ -71,7 +71,7 @@ record RoleDefinitions(Sessions node, CatalogEdit edit) {
       put(role.withSettings(role.settings().minus(variable)));
     } else {
       String value =
-          new Variables(role.name(), false, Priority.HIGH, Map.of(variable, set.value()))
+          new Variables(role.name(), false, Priority.HIGH, "UTC", Map.of(variable, set.value()))
               .get(variable);
       put(role.withSettings(role.settings().plus(variable, value)));
     }

@@ -1,4 +1,4 @@
-package winnow.tools.files;
+package winnow.door.doubt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,7 +14,7 @@ import winnow.door.copy.Doubts;
  * @param number NaN unless it is a plain number
  * @param place the power of ten of that number's last digit that is not 0
  */
-record SeenValue(byte[] bytes, int from, int to, int traits, double number, int place) {
+public record SeenValue(byte[] bytes, int from, int to, int traits, double number, int place) {
   static final int DIGIT = 1;
   static final int LETTER = 2;
   static final int LOWER_CASE = 4;
@@ -28,11 +28,12 @@ record SeenValue(byte[] bytes, int from, int to, int traits, double number, int 
   static final int FILLER = 64;
 
   static final int TRAIT_SETS = 128;
-  static final SeenValue EMPTY = new SeenValue(new byte[0], 0, 0, 0, Double.NaN, 0);
+  public static final SeenValue EMPTY = new SeenValue(new byte[0], 0, 0, 0, Double.NaN, 0);
 
   private static final Pattern NUMBERED = Pattern.compile("(.*?)(\\d{1,15})");
   private static final int DIGITS_IN_GROUP = 3;
   private static final int LEAST_NINES = 4;
+  private static final int MAX_COPIED_BYTES = 256;
   private static final byte[] TRAITS_OF_BYTE = new byte[256];
   private static final double[] POWERS_OF_TEN = new double[48];
 
@@ -52,7 +53,13 @@ record SeenValue(byte[] bytes, int from, int to, int traits, double number, int 
     return Character.isDigit(c) ? DIGIT : c == ' ' ? SPACE : PUNCTUATION;
   }
 
-  static SeenValue of(byte[] bytes, int start, int end) {
+  /** For bytes that will change. Of a long value it keeps only the beginning. */
+  public static SeenValue copyOf(byte[] bytes, int from, int to) {
+    byte[] copy = Arrays.copyOfRange(bytes, from, Math.min(to, from + MAX_COPIED_BYTES));
+    return of(copy, 0, copy.length);
+  }
+
+  public static SeenValue of(byte[] bytes, int start, int end) {
     int from = start;
     int to = end;
     while (from < to && bytes[from] == ' ') {
@@ -115,7 +122,7 @@ record SeenValue(byte[] bytes, int from, int to, int traits, double number, int 
     return new SeenValue(bytes, from, to, traits, bytes[from] == '-' ? -size : size, place);
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return traits == 0;
   }
 
@@ -123,8 +130,30 @@ record SeenValue(byte[] bytes, int from, int to, int traits, double number, int 
     return (traits & trait) != 0;
   }
 
-  boolean isNumber() {
+  public boolean isNumber() {
     return !Double.isNaN(number);
+  }
+
+  /** Whether it is no number, but has only digits and punctuation, as a date has. */
+  public boolean isPunctuatedDigits() {
+    return traits == (DIGIT | PUNCTUATION) && !isNumber();
+  }
+
+  public boolean namesTotals() {
+    return has(LETTER)
+        && !has(DIGIT)
+        && Doubts.about(bytes, from, to)
+        && Doubts.namesTotals(text());
+  }
+
+  /** How many digits follow the point of a number. Any other value has 0. */
+  int decimals() {
+    for (int at = to - 1; at >= from && has(PUNCTUATION) && isNumber(); at--) {
+      if (bytes[at] == '.') {
+        return to - at - 1;
+      }
+    }
+    return 0;
   }
 
   /** Whether it is a number other than 0. */
@@ -157,7 +186,7 @@ record SeenValue(byte[] bytes, int from, int to, int traits, double number, int 
     return to - from;
   }
 
-  String text() {
+  public String text() {
     return new String(bytes, from, length(), UTF_8);
   }
 }

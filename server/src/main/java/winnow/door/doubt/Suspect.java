@@ -1,4 +1,4 @@
-package winnow.tools.files;
+package winnow.door.doubt;
 
 import com.google.common.base.Suppliers;
 import java.util.Comparator;
@@ -11,7 +11,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.door.copy.Doubts;
-import winnow.tools.files.RunningSum.Match;
+import winnow.door.doubt.RunningSum.Match;
 
 /**
  * Decides whether one line could be about the rows, and not one of them. Few signs are enough
@@ -80,7 +80,7 @@ final class Suspect {
     if (keys().noneMatch(atEdge ? this::isDoubtfulAtEdge : this::isDoubtfulInside)) {
       return null;
     }
-    return holdsSum() ? " and holds their sum" : holdsCount() ? " and holds their count" : "";
+    return holdsSum() ? Doubt.HOLDS_SUM : holdsCount() ? " and holds their count" : "";
   }
 
   /**

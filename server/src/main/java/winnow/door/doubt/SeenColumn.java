@@ -1,4 +1,4 @@
-package winnow.tools.files;
+package winnow.door.doubt;
 
 import java.util.Arrays;
 

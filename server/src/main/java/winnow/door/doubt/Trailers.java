@@ -1,15 +1,17 @@
-package winnow.tools.files;
+package winnow.door.doubt;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.value.ByteSink;
 import winnow.base.value.Bytes;
 
 /**
@@ -17,25 +19,38 @@ import winnow.base.value.Bytes;
  * a load. It keeps what the rows look like and add up to, and {@link Suspect} weighs a line against
  * that.
  */
-final class Trailers {
+public final class Trailers {
   private static final int ROWS_AHEAD = 16;
   private static final int MAX_OPENING_LINES = 3;
   private static final int MAX_CLOSING_LINES = 2;
 
-  /** A line in doubt, how many values it has, why, and its values with commas between. */
-  record Doubt(long line, long values, String reason, String text) {}
+  private static final BitSet NO_QUOTES = new BitSet();
 
   /** Even one that is left out, or said to be real, counts among the others. */
-  private record Row(long line, SeenValue[] values, boolean mayBeDoubted) {
+  private record Row(long line, SeenValue[] values, boolean mayBeDoubted, BitSet quoted) {
     Row widened(int width) {
       SeenValue[] more = Arrays.copyOf(values, width);
       Arrays.fill(more, values.length, width, SeenValue.EMPTY);
-      return new Row(line, more, mayBeDoubted);
+      return new Row(line, more, mayBeDoubted, quoted);
     }
   }
 
-  /** What a piece's rows look like and add up to, apart from all others. */
-  record Survey(Piece piece, List<SeenColumn> columns, List<RunningSum> sums, SeenValue[] last) {}
+  /** What some rows look like and add up to, apart from all others. */
+  public static final class Survey {
+    private final ByteSink text;
+    private final long[] lines;
+    private final List<SeenColumn> columns;
+    private final List<RunningSum> sums;
+    private final SeenValue[] last;
+
+    private Survey(ByteSink text, long[] lines, SeenValue[] emptyRow) {
+      this.text = text;
+      this.lines = lines;
+      columns = Stream.generate(SeenColumn::new).limit(emptyRow.length).toList();
+      sums = newSums(emptyRow.length);
+      last = emptyRow;
+    }
+  }
 
   private final List<Integer> key;
   private final List<SeenColumn> columns;
@@ -55,7 +70,7 @@ final class Trailers {
   private int openingLines;
 
   /** Without a {@code key}, it finds what would be in doubt under any. */
-  Trailers(int width, List<Integer> key) {
+  public Trailers(int width, List<Integer> key) {
     this.key = key;
     this.columns = new ArrayList<>(Stream.generate(SeenColumn::new).limit(width).toList());
     this.loadSums = newSums(width);
@@ -66,22 +81,30 @@ final class Trailers {
     return new ArrayList<>(Stream.generate(RunningSum::new).limit(width).toList());
   }
 
-  /** For each value of a row, {@code places} has its column, or -1 to ignore it. */
-  void add(Piece piece, int[] places) {
+  private void addOneByOne(Survey survey, int[] places) {
     int at = 0;
-    for (long line : piece.lines()) {
+    for (long line : survey.lines) {
       SeenValue[] values = emptyRow();
-      at = read(piece, at, places, values);
+      at = read(survey.text, at, places, values);
       add(line, values, true);
     }
   }
 
   /** Adds one row, which may have more columns than those before it. */
-  void add(long line, SeenValue[] values, boolean mayBeDoubted) {
-    if (values.length > columns.size()) {
-      widen(values.length);
+  public void add(long line, SeenValue[] values, boolean mayBeDoubted) {
+    add(new Row(line, values, mayBeDoubted, NO_QUOTES));
+  }
+
+  /** Adds one row of text that is read only once, with the places of its values in quotes. */
+  public void add(long line, SeenValue[] values, BitSet quoted) {
+    add(new Row(line, values, true, quoted));
+  }
+
+  private void add(Row row) {
+    if (row.values.length > columns.size()) {
+      widen(row.values.length);
     }
-    ahead.add(new Row(line, values, mayBeDoubted));
+    ahead.add(row);
     if (ahead.size() > ROWS_AHEAD) {
       advance(false, false);
     }
@@ -101,12 +124,12 @@ final class Trailers {
   }
 
   /** Reads the row that starts at a byte, and returns where the next does. */
-  private static int read(Piece piece, int start, int[] places, SeenValue[] values) {
-    byte[] text = piece.text().array();
+  private static int read(ByteSink rows, int start, int[] places, SeenValue[] values) {
+    byte[] text = rows.array();
     int at = start;
     for (int cell = 0; cell < places.length; cell++) {
       byte after = (byte) (cell + 1 < places.length ? '\t' : '\n');
-      int end = Bytes.indexOf(text, at, piece.text().size(), after);
+      int end = Bytes.indexOf(text, at, rows.size(), after);
       if (places[cell] >= 0) {
         values[places[cell]] = SeenValue.of(text, at, end);
       }
@@ -115,35 +138,41 @@ final class Trailers {
     return at;
   }
 
-  /** Any thread may call it, at any time. */
-  Survey survey(Piece piece, int[] places) {
-    List<SeenColumn> looks = Stream.generate(SeenColumn::new).limit(columns.size()).toList();
-    List<RunningSum> sums = newSums(columns.size());
-    SeenValue[] values = emptyRow();
-    for (int row = 0, at = 0; row < piece.lines().length; row++) {
-      at = read(piece, at, places, values);
+  /**
+   * Looks at rows in COPY's text form. Any thread may call it, at any time.
+   *
+   * @param places for each value of a row its column, or -1 to ignore it
+   * @param alsoTo gets each row and its line, in an array that is then used again
+   */
+  public Survey survey(
+      ByteSink text, long[] lines, int[] places, ObjLongConsumer<SeenValue[]> alsoTo) {
+    Survey survey = new Survey(text, lines, emptyRow());
+    SeenValue[] values = survey.last;
+    for (int row = 0, at = 0; row < lines.length; row++) {
+      at = read(text, at, places, values);
       for (int column = 0; column < values.length; column++) {
-        looks.get(column).add(values[column]);
-        sums.get(column).add(values[column]);
+        survey.columns.get(column).add(values[column]);
+        survey.sums.get(column).add(values[column]);
       }
+      alsoTo.accept(values, lines[row]);
     }
-    return new Survey(piece, looks, sums, values);
+    return survey;
   }
 
   /**
-   * As {@link #add(Piece, int[])}, but all at once if none of the rows would be weighed.
+   * Adds the surveyed rows, all at once if none of them would be weighed.
    *
    * @param rowsAfter at least so many follow them in the file
    */
-  void add(Survey survey, int[] places, int rowsAfter) {
-    long[] lines = survey.piece.lines();
+  public void add(Survey survey, int[] places, int rowsAfter) {
+    long[] lines = survey.lines;
     boolean inTheMiddle =
         fileRows > MAX_OPENING_LINES && lines.length > 0 && rowsAfter >= ROWS_AHEAD;
     while (inTheMiddle && !ahead.isEmpty()) {
       advance(false, false);
     }
     if (!inTheMiddle || !knowsAll(survey)) {
-      add(survey.piece, places);
+      addOneByOne(survey, places);
       return;
     }
     for (int column = 0; column < columns.size(); column++) {
@@ -154,7 +183,7 @@ final class Trailers {
     seenRows += lines.length;
     fileRows += lines.length;
     loadRows += lines.length;
-    previous = new Row(lines[lines.length - 1], survey.last, true);
+    previous = new Row(lines[lines.length - 1], survey.last, true, NO_QUOTES);
   }
 
   private boolean knowsAll(Survey survey) {
@@ -172,10 +201,10 @@ final class Trailers {
   }
 
   /** Ends a file, and returns its lines in doubt. */
-  List<Doubt> endFile(boolean lastIsRow) {
+  public List<Doubt> endFile(boolean lastIsRow) {
     if (lastIsRow && !ahead.isEmpty()) {
       Row last = ahead.removeLast();
-      ahead.add(new Row(last.line(), last.values(), false));
+      ahead.add(new Row(last.line(), last.values(), false, last.quoted()));
     }
     if (loadRows == 0 && ahead.size() == 1) {
       Row only = ahead.getFirst();
@@ -307,15 +336,14 @@ final class Trailers {
   private void weigh(Row row, Suspect suspect) {
     String reason = suspect.doubt();
     if (reason != null) {
-      doubt(row, "it is unlike the others" + reason);
+      doubt(row, Doubt.UNLIKE + reason);
     }
   }
 
   private void doubt(Row row, String reason) {
-    long values = Arrays.stream(row.values()).filter(value -> !value.isEmpty()).count();
     if (row.mayBeDoubted()) {
-      String text = String.join(",", Lists.transform(Arrays.asList(row.values()), SeenValue::text));
-      doubts.add(new Doubt(row.line(), values, reason, QuotedRows.shown(text)));
+      List<String> values = Arrays.stream(row.values()).map(SeenValue::text).toList();
+      doubts.add(new Doubt(row.line(), reason, values, row.quoted()));
     }
   }
 }
