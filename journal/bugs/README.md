@@ -47,7 +47,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended | |
 | D8 | [A subscription started at an open transaction, before its start](kafka-start-at-open-transaction.md)<br>[`start_time` did not hold for a topic that was filled later](kafka-start-time-forgotten.md) | Mended | |
 | D9 | [Protobuf was read otherwise than its own tools read it](protobuf-read-otherwise-than-protoc.md)<br>[A cut Avro file loaded, and old dates moved](cut-avro-file-loads.md)<br>[A Parquet field with two uses got one spelling](parquet-field-with-two-uses.md) | Mended | |
-| D10 | [A closing balance was stored as a trade](balance-stored-as-a-trade.md) | Mended in part | A balance under a key like the rows'. No fix. |
+| D10 | [A closing balance was stored as a trade](balance-stored-as-a-trade.md) | Mended | A balance under a key like the rows' is a stated limit |
 | D11 | [A closed period in `NAME_rejected` stopped its subscription](kafka-closed-rejected-table.md)<br>[An ordinary row without an amount was taken for a trailer](sparse-row-taken-for-a-trailer.md) | Mended in part | A closed period stops a subscription until the upgrade is finalized. Tried and failed. |
 | E1 | [A dropped role's connections went on, and without secrets gained every right](dropped-role-goes-on.md) | Mended | |
 | E2 | [A role without rights found other members' tables, columns and roles](listings-name-hidden-tables.md) | Mended | |
@@ -78,13 +78,13 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A node refused key ranges for which an expiry had made room](refusal-outlasts-expiry.md) | Mended | |
 | New | [A whole restore overwrote the new cluster's lines of `sys.changes`](restore-overwrites-changes.md) | Mended | |
 | New | [A former admin ended another role's connection through a lagging node](revoked-admin-stops-others.md) | Mended in part | Names in `sys.tables` on a lagging node |
-| New | [R's row names shifted a file's columns](row-names-shift-columns.md) | Mended in part | Row names that are words, or have no quotes |
+| New | [R's row names shifted a file's columns](row-names-shift-columns.md) | Mended | Row names that are words, or have no quotes, are a stated limit |
 | New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached. No fix. |
 | New | [A copy decided alone although its siblings were alive](live-copies-passed-over.md) | Mended in part | Time still excuses a minority of copies. No fix. |
 | New | [A topic that was made again is not read while any live broker is unreachable](kafka-remade-topic-waits-for-an-unrelated-broker.md) | Mended in part | No controller and no former leader answers. No fix. |
 | New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended in part | A lost `DROP TABLE`. Not tried. |
 | New | [A body without line ends was acknowledged as a header](stripped-body-taken-for-a-header.md) | Mended | |
-| New | [`winnow load` stored a German `1.250` between tabs as 1.25](thousands-between-tabs.md) | Mended in part | A file with no sign of decimal commas |
+| New | [`winnow load` stored a German `1.250` between tabs as 1.25](thousands-between-tabs.md) | Mended | A column with a point in every number is a stated limit |
 | New | [After the clocks were ahead, times are unknown until they get there again](times-unknown-after-clocks-were-ahead.md) | Tried and failed | A fix is left to try. |
 | New | [A whole restore showed forgotten keys again at the backup's watermark](restore-revives-forgotten-keys.md) | Mended in part | The read is refused, where the old cluster answered. Not tried. |
 | New | [Parquet's and Avro's times of day became different texts](parquet-time-of-day-spelling.md) | Mended in part | Keys that are stored in the old spelling. No fix. |
@@ -104,6 +104,8 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A fault test failed while it copied a paused node's folder](copy-of-a-paused-node-fails.md) | Mended | |
 | New | [A voter that crashed soon after a join did not know the new member](crashed-voter-forgets-new-members.md) | Mended | |
 | New | [A sole voter's current folder is refused as out of date](current-folder-locked-out.md) | Mended | |
+| New | [HTTP stored a line of totals that `winnow load` refuses](http-stores-a-total.md) | Mended | |
+| New | [One trade counted twice, since `winnow load` ignored the role's time zone](load-ignores-the-roles-zone.md) | Mended | |
 | New | [A pipe that was cut inside its last number stored the shortened amount](cut-pipe-stores-a-short-amount.md) | Mended | |
 | New | [A `timestamp` that the clocks show twice went into a `timestamptz` key](doubled-local-time-merges-keys.md) | Mended | |
 | New | [An acknowledged row was lost with one restored and one lost voter of five](early-answer-proves-a-floor.md) | Mended | |

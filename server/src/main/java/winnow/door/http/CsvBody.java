@@ -111,7 +111,9 @@ final class CsvBody implements FileWatcher {
     try {
       if (!stated.nullText && !row.isQuoted(cell) && Doubts.isNullMark(bytes, from, to)) {
         throw new WinnowException(
-            SqlState.BAD_FILE, "\\N could be NULL or text", "Say null=\\N in the URL, or null= if it is text.");
+            SqlState.BAD_FILE,
+            "\\N could be NULL or text",
+            "Say null=\\N in the URL, or null= if it is text.");
       }
       switch (field.type().kind()) {
         case NUMERIC -> {

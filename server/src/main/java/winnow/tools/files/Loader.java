@@ -104,8 +104,8 @@ public final class Loader {
    * The driver sets a zone of its own at login, and so hides the role's. 0.7.0 does not tell it.
    */
   private String roleZone() throws SQLException, IOException {
-    String sql = "SELECT coalesce(current_setting('%s', true), 'UTC')";
-    return client.query(sql.formatted(Variable.ROLE_ZONE), row -> row.getString(1)).getFirst();
+    String sql = "SELECT coalesce(current_setting('" + Variable.ROLE_ZONE + "', true), 'UTC')";
+    return client.query(sql, row -> row.getString(1)).getFirst();
   }
 
   private ClosedPeriod closedPeriod(Table table) throws SQLException, IOException {
