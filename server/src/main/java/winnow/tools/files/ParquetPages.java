@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.Util;
@@ -35,16 +36,16 @@ final class ParquetPages {
     try (FileChannel channel = FileChannel.open(file)) {
       for (RowGroup group : groups) {
         for (ColumnSchema column : columns) {
-          require(
-              channel, column.name(), group.columns().get(column.columnIndex()), group.numRows());
+          require(channel, column, group.columns().get(column.columnIndex()), group.numRows());
         }
       }
     }
   }
 
-  private static void require(FileChannel channel, String name, ColumnChunk chunk, long rows)
+  private static void require(FileChannel channel, ColumnSchema column, ColumnChunk chunk, long rows)
       throws IOException {
-    Map<Long, Integer> pages = valuesByOffset(channel, chunk.metaData(), rows);
+    String name = column.name();
+    Map<Long, Integer> pages = valuesByOffset(channel, column, chunk.metaData(), rows);
     long values = pages.values().stream().mapToLong(Integer::longValue).sum();
     if (values != rows) {
       throw Problems.of(
@@ -70,7 +71,7 @@ final class ParquetPages {
 
   /** In the file's order. A dictionary has no values. */
   private static Map<Long, Integer> valuesByOffset(
-      FileChannel channel, ColumnMetaData chunk, long rows) throws IOException {
+      FileChannel channel, ColumnSchema column, ColumnMetaData chunk, long rows) throws IOException {
     Long dictionary = chunk.dictionaryPageOffset();
     long at =
         dictionary == null || dictionary <= 0
@@ -82,12 +83,25 @@ final class ParquetPages {
     while (values < rows && at < end) {
       CountingInputStream bytes = new CountingInputStream(from(channel, at));
       PageHeader page = Util.readPageHeader(bytes);
+      requireReadableNulls(column, page);
       int count = valuesOf(page);
       pages.put(at, count);
       values += count;
       at += bytes.getCount() + Math.max(0, page.getCompressed_page_size());
     }
     return pages;
+  }
+
+  /** The reader takes every encoding of them for RLE, and can so give NULL for a whole page. */
+  private static void requireReadableNulls(ColumnSchema column, PageHeader page) {
+    if (column.maxDefinitionLevel() > 0 && page.isSetData_page_header()) {
+      Encoding encoding = page.getData_page_header().getDefinition_level_encoding();
+      if (encoding != Encoding.RLE) {
+        throw Problems.of(
+            "its column \"%s\" marks its NULLs in the encoding %s, which is obsolete".formatted(column.name(), encoding),
+            "Read the file with a current Parquet library, and write it again.");
+      }
+    }
   }
 
   private static int valuesOf(PageHeader page) {
