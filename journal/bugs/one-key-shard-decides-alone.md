@@ -27,7 +27,7 @@ But the second pass can read the keys anew, do without the filter and the maxima
 without the filter, and compares that row with the one in `.superseded`, which reads are served from. It reads no further raw rows.
 `LoneCopyTest.aSpoiledRecordOfASupersession…` failed before. `anAmendmentSupersedesAVersionThatTheFilterHasLost` passed before too, and guards the new search.
 In an index of 4 million keys whose files were cached, 200,000 scattered amendments took 1.0 s to judge and 2.7 s to recheck. As many resends took 1.6 s to recheck. That is one run on a busy machine.
-A record that is spoiled after its recheck, while its page has no checksum yet, is still served. So is one whose copies agreed, since reads ask one copy. `aRecordThatIsSpoiledAfter…` is expected to fail. No fix was tried: a running checksum of the open pages might do.
+A record could still be [spoiled after its recheck](spoiled-supersession-is-served.md).
 
 **A part that was undone.** The recheck also compared each loser's key with its winner's raw row, so that no unique row could be excluded. The tester of the judging fixes (a model) killed two nodes of five, and resent a million keys scattered over 40 million rows.
 The watermark of all tables stood for 37 s in place of 1.3, and writes failed, since each slice cost about a scan of the table's keys. One unreadable winner stood it for 28 s. Scattered rows touch every page, so reading only those would not bound it.

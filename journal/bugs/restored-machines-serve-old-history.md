@@ -1,13 +1,13 @@
-# Open: restored machines serve an old history
+# Restored machines serve an old history
 
 **Found by** the developers (models), by reasoning about [the survey](../no-timeout-decides.md). The tests below show it on real processes.
 
 **How it shows.** Reads succeed without an acknowledged row, and no alarm is raised until a node that knows better is met.
 
-| Trigger | Test in `RestoredVotersTest`, expected to fail |
+| Trigger | Test in `RestoredVotersTest` |
 |---|---|
-| One node grows to three. The first one's whole machine, with its records and options, goes back to before that, and the others do not reach it. That is one restored node, with F = 1. | `aMachineRestoredFromBeforeTheClusterGrewHidesNoRow` |
-| One of three is down while a row is stored. The other two go back to before that row, and all start. That is more than F. | `twoRestoredVotersOfThreeHideNoRowThatTheThirdMissed` |
+| One node grows to three. The first one's whole machine, with its records and options, goes back to before that, and the others do not reach it. That is one restored node, with F = 1. | `aMachineRestoredFromBeforeTheClusterGrewServesItsOldHistory` |
+| One of three is down while a row is stored. The other two go back to before that row, and all start. That is more than F. | `twoRestoredVotersOfThreeLoseARowThatTheThirdMissed` |
 
 **Cause.** Each byte that the serving nodes can reach is also that of a cluster in which the row was never sent.
 
@@ -26,3 +26,4 @@ A model that had not written the argument tried these. They were reasoned, not b
 | Never start unattended when no voter has kept running | **Turns both into a refusal.** Every restart of a single node, and every power cut, then needs an operator who knows whether anything was restored. |
 
 So the argument holds, but on two premises that are choices: nothing outside the machines is asked, and a cluster whose voters are all back starts by itself.
+The manual states it as [a limit](../../docs/tolerance.md#old-images-of-whole-machines).

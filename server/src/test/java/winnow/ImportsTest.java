@@ -109,6 +109,13 @@ class ImportsTest {
         .check(SERVER);
   }
 
+  /** In JDK 25.0.3 a timed one can block a virtual thread for good (JDK-8373120). */
+  @Test
+  void nothingWaitsOnAMonitor() {
+    assertThat(SERVER.stream().flatMap(type -> type.getMethodCallsFromSelf().stream()))
+        .noneMatch(call -> List.of("wait", "timedWait").contains(call.getName()));
+  }
+
   private static int rank(JavaClass type) {
     String name = type.getPackageName() + ".";
     return Iterables.indexOf(PACKAGES, listed -> name.startsWith("winnow." + listed + "."));

@@ -42,8 +42,8 @@ final class ParquetPages {
     }
   }
 
-  private static void require(FileChannel channel, ColumnSchema column, ColumnChunk chunk, long rows)
-      throws IOException {
+  private static void require(
+      FileChannel channel, ColumnSchema column, ColumnChunk chunk, long rows) throws IOException {
     String name = column.name();
     Map<Long, Integer> pages = valuesByOffset(channel, column, chunk.metaData(), rows);
     long values = pages.values().stream().mapToLong(Integer::longValue).sum();
@@ -71,7 +71,8 @@ final class ParquetPages {
 
   /** In the file's order. A dictionary has no values. */
   private static Map<Long, Integer> valuesByOffset(
-      FileChannel channel, ColumnSchema column, ColumnMetaData chunk, long rows) throws IOException {
+      FileChannel channel, ColumnSchema column, ColumnMetaData chunk, long rows)
+      throws IOException {
     Long dictionary = chunk.dictionaryPageOffset();
     long at =
         dictionary == null || dictionary <= 0
@@ -98,7 +99,8 @@ final class ParquetPages {
       Encoding encoding = page.getData_page_header().getDefinition_level_encoding();
       if (encoding != Encoding.RLE) {
         throw Problems.of(
-            "its column \"%s\" marks its NULLs in the encoding %s, which is obsolete".formatted(column.name(), encoding),
+            "its column \"%s\" marks its NULLs in the encoding %s, which is obsolete"
+                .formatted(column.name(), encoding),
             "Read the file with a current Parquet library, and write it again.");
       }
     }

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -25,8 +27,6 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
-import org.apache.parquet.example.data.Group;
-import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.io.LocalOutputFile;
@@ -69,14 +69,19 @@ class ParquetLevelsTest {
   /** Java writers label an interval as the type whose values are all NULL, too. */
   @Test
   void anIntervalFromAJavaWriterIsRead() throws IOException {
-    MessageType schema = MessageTypeParser.parseMessageType("message m { optional fixed_len_byte_array(12) term (INTERVAL); }");
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message m { optional fixed_len_byte_array(12) term (INTERVAL); }");
     Path file = folder.resolve("interval.parquet");
-    try (ParquetWriter<Group> writer = ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
       byte[] term = {1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0};
       writer.write(new SimpleGroup(schema).append("term", Binary.fromConstantByteArray(term)));
     }
 
-    KnownBug.shows("NULL-typed column", () -> assertThat(amounts(file)).containsExactly("1 months 2 days 3 milliseconds"));
+    KnownBug.shows(
+        "NULL-typed column",
+        () -> assertThat(amounts(file)).containsExactly("1 months 2 days 3 milliseconds"));
   }
 
   private static List<String> amounts(Path file) throws IOException {
@@ -104,7 +109,15 @@ class ParquetLevelsTest {
     out.writeBytes(littleEndian(1250));
     int size = out.size() - MAGIC.length;
     ColumnMetaData chunk =
-        new ColumnMetaData(Type.INT32, List.of(Encoding.PLAIN, encoding), List.of("amount"), CompressionCodec.UNCOMPRESSED, rows, size, size, MAGIC.length);
+        new ColumnMetaData(
+            Type.INT32,
+            List.of(Encoding.PLAIN, encoding),
+            List.of("amount"),
+            CompressionCodec.UNCOMPRESSED,
+            rows,
+            size,
+            size,
+            MAGIC.length);
     List<SchemaElement> schema =
         List.of(
             new SchemaElement("root").setNum_children(1),
