@@ -233,6 +233,7 @@ public final class SimNetwork implements Network {
   private ByteBuf encode(Type type, Object value) {
     ByteBuf out = Unpooled.buffer();
     Codec.write(out, type, value);
+    world.wires().expose(out);
     count(out);
     return out;
   }

@@ -1,10 +1,12 @@
 package winnow.sim;
 
+import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /** What happens to messages between simulated nodes: delays, losses, repeats and partitions. */
 public final class Wires {
@@ -19,6 +21,7 @@ public final class Wires {
   private final Set<Pair> cuts = new HashSet<>();
   private final Map<Pair, Long> lastArrivalMicros = new HashMap<>();
   private double mischief;
+  private Consumer<ByteBuf> badMemory = _ -> {};
 
   Wires(World world) {
     this.world = world;
@@ -28,6 +31,15 @@ public final class Wires {
   /** The chance that a message is lost; the same again that it is late, and that it is repeated. */
   public void setMischief(double chance) {
     mischief = chance;
+  }
+
+  /** Lets a fault change each message and answer before its frame would get a checksum. */
+  public void setBadMemory(Consumer<ByteBuf> fault) {
+    badMemory = fault;
+  }
+
+  void expose(ByteBuf encoded) {
+    badMemory.accept(encoded);
   }
 
   /** Loses everything sent one way. */

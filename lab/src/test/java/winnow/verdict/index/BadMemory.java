@@ -17,6 +17,17 @@ public final class BadMemory {
     Arrays.setAll(slots, slot -> slots[slot] ^ (1L << 60));
   }
 
+  /** Flips a bit in the last byte of the newest key, if its block is not sealed yet. */
+  public static boolean spoilNewestKey(KeyIndex index) {
+    Object log = read(index, "log");
+    int end = (int) read(log, "end");
+    boolean open = end > (int) read(log, "blockStart") + KeyLog.HEADER_BYTES;
+    if (open) {
+      ((byte[]) read(log, "buffer"))[end - 1] ^= 1;
+    }
+    return open;
+  }
+
   /** Clears one bit in each of the filter's blocks of four words, or all of its bits. */
   public static void spoilFilter(KeyIndex index, boolean wholly) {
     for (Object part : (Object[]) read(((Runs) read(index, "runs")).filter(), "parts")) {

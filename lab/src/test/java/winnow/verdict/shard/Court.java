@@ -57,7 +57,7 @@ final class Court {
   /** Submits each verdict, once it has been checked. */
   BiConsumer<Reports, Report.Verdict> courier = Reports::submit;
 
-  private final RawRows raw = new RawRows();
+  final RawRows raw = new RawRows();
   private final Map<Integer, Judging> lookups = new HashMap<>();
   private final Map<Key, Win> winners = new HashMap<>();
   private final List<Key> known = new ArrayList<>();
@@ -168,13 +168,12 @@ final class Court {
     commit(new OrderCommand.Advance(List.of(), lengths));
   }
 
-  /** Numbers one row, whose key the shards take for another. */
+  /** Numbers one row, whose key its sending holder takes for another. */
   void numberMisread(long table, String key, String misread) {
+    raw.misreadOnce(0, Map.of(key, misread));
     number(table, List.of(List.of(key)));
-    List<String> keys = raw.of(state().order().uncovered().getLast().slices().getFirst().extent());
-    keys.set(keys.size() - 1, misread);
     world.runFor(1000);
-    keys.set(keys.size() - 1, key);
+    assertThat(raw.hasMisread()).isTrue();
   }
 
   boolean isInFirstRange(long table, String key) {

@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import winnow.KnownBug;
 import winnow.sim.SimNode;
 import winnow.verdict.index.BadMemory;
 import winnow.verdict.index.KeyIndex;
@@ -68,9 +67,7 @@ class LoneCopyTest {
 
     court.number(table, List.of(List.of(keys.get(1))));
 
-    long excluded = excluded();
-    KnownBug.shows(
-        "unique rows excluded", () -> assertThat(excluded).as("unique rows excluded").isZero());
+    assertThat(excluded()).isZero();
   }
 
   @Test
@@ -80,9 +77,7 @@ class LoneCopyTest {
 
     court.number(table, List.of(List.of(keys.get(0))));
 
-    long excluded = excluded();
-    KnownBug.shows(
-        "duplicates excluded", () -> assertThat(excluded).as("duplicates excluded").isOne());
+    assertThat(excluded()).isOne();
   }
 
   @ParameterizedTest
@@ -146,10 +141,7 @@ class LoneCopyTest {
 
     court.number(trades.id, List.of(List.of(trades.keys(2).getFirst())));
 
-    List<String> superseded = trades.superseded();
-    KnownBug.shows(
-        "superseded rows",
-        () -> assertThat(superseded).as("superseded rows").containsExactly(originals.get(0)));
+    assertThat(trades.superseded()).containsExactly(originals.get(0));
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Batch;
@@ -24,9 +25,30 @@ import winnow.rows.store.Store;
  * Extents of one text column, in memory, which each node can read if the ledger says it holds them.
  */
 final class RawRows {
+  /** Without the second reading that checks each. */
   final LongAdder keysRead = new LongAdder();
+
   private final Map<Long, List<String>> keys = new HashMap<>();
   private final Map<Long, Extent> frozen = new HashMap<>();
+
+  private Map<String, String> misread = Map.of();
+  private int soundReadings;
+
+  /** After so many sound readings of these keys, one takes them for others. */
+  void misreadOnce(int after, Map<String, String> keysAs) {
+    soundReadings = after;
+    misread = keysAs;
+  }
+
+  boolean hasMisread() {
+    return soundReadings < 0;
+  }
+
+  private List<String> asRead(List<String> stored) {
+    return !hasMisread() && stored.stream().anyMatch(misread::containsKey) && soundReadings-- == 0
+        ? stored.stream().map(key -> misread.getOrDefault(key, key)).toList()
+        : stored;
+  }
 
   List<String> of(long extent) {
     return keys.computeIfAbsent(extent, _ -> new ArrayList<>());
@@ -57,13 +79,13 @@ final class RawRows {
           // A new verdict must come from the keys alone, so rows that have none are called losers.
           long covered = log.seqs().rowsBelow(state.watermark());
           return new Held(
-              new Keys(of(extent), keysRead),
+              new Keys(of(extent), keysRead, RawRows.this::asRead),
               log.seqs(),
               RoaringBitmap.add(log.losers(), covered, (long) log.rows()));
         }
         if (segment != null && segment.holders().contains(node)) {
           return new Held(
-              new Keys(of(extent), keysRead),
+              new Keys(of(extent), keysRead, RawRows.this::asRead),
               frozen.get(extent).seqs(),
               frozen.get(extent).losers());
         }
@@ -77,7 +99,7 @@ final class RawRows {
     return new Undamaged() {
       @Override
       public Copy open(LedgerState state, long table, long extent) {
-        return new Held(new Keys(keys, new LongAdder()), seqs, null);
+        return new Held(new Keys(keys, new LongAdder(), UnaryOperator.identity()), seqs, null);
       }
     };
   }
@@ -102,7 +124,8 @@ final class RawRows {
     public void close() {}
   }
 
-  private record Keys(List<String> keys, LongAdder keysRead) implements Rows {
+  private record Keys(List<String> keys, LongAdder keysRead, UnaryOperator<List<String>> memory)
+      implements Rows {
     @Override
     public int rows() {
       return keys.size();
@@ -115,8 +138,7 @@ final class RawRows {
 
     @Override
     public Batch read(int[] columns, int from, int to) {
-      keysRead.add(to - from);
-      return batchOf(keys.subList(from, to), columns.length > 1);
+      return batchOf(memory.apply(keys.subList(from, to)), columns.length > 1);
     }
 
     @Override
@@ -125,6 +147,7 @@ final class RawRows {
       for (long left = bytes; end < to && left > 0; end++) {
         left -= keys.get(end).length();
       }
+      keysRead.add(end - from);
       return read(columns, from, end);
     }
 

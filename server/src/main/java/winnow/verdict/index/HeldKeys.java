@@ -17,6 +17,9 @@ public interface HeldKeys {
 
   int rows();
 
+  /** As {@link KeySums} takes it, from where the keys were last under a checksum. */
+  int sum();
+
   /** The keys' total length. */
   int keyBytes();
 

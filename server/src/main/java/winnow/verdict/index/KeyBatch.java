@@ -30,6 +30,9 @@ final class KeyBatch {
 
   final long[] hashes;
 
+  /** What each row added to its piece's {@link KeySums sum} when that was checked. */
+  final int[] terms;
+
   /** Whether the row's key was above its prefix's maximum, and so is new. */
   final boolean[] rose;
 
@@ -46,6 +49,7 @@ final class KeyBatch {
     offsets = all.offsets();
     shared = all.shared();
     hashes = new long[rows];
+    terms = new int[rows];
     rose = new boolean[rows];
     passed = new boolean[rows];
     for (int i = 0; i < pieces.size(); i++) {
@@ -54,7 +58,18 @@ final class KeyBatch {
       piece.unpack(all, firstRows[i]);
       shared[firstRows[i]] = KeyRows.UNKNOWN;
       hash.all(piece.table(), keys, firstRows[i], firstRows[i + 1], hashes);
+      KeySums.check(piece, takeTerms(piece, firstRows[i], firstRows[i + 1]));
     }
+  }
+
+  private int takeTerms(HeldKeys piece, int from, int to) {
+    int origin = KeySums.origin(piece.extent(), piece.seqBase());
+    int sum = 0;
+    for (int row = from; row < to; row++) {
+      terms[row] = origin + KeySums.term(KeySums.tag(hashes[row], keys, row, offsets[row]));
+      sum += terms[row];
+    }
+    return sum;
   }
 
   private KeyBatch(KeyBatch same, BytesColumn keys) {
@@ -64,6 +79,7 @@ final class KeyBatch {
     offsets = same.offsets;
     shared = same.shared;
     hashes = same.hashes;
+    terms = same.terms;
     rose = same.rose;
     passed = same.passed;
   }

@@ -52,6 +52,19 @@ final class KeyCursor extends KeyBytes.Reader {
     return VersionedKeys.version(key, 0, keyLength);
   }
 
+  long identityHash(KeyHash hash) {
+    return hash.of(table, key, 0, keyLength);
+  }
+
+  long baseHash(KeyHash hash) {
+    return hash.ofBase(table, key, keyLength);
+  }
+
+  /** What the record adds to a {@link KeySums sum}. */
+  int term(long baseHash) {
+    return KeySums.origin(extent, seqBase) + KeySums.term(KeySums.tag(baseHash, version(), offset));
+  }
+
   int page() {
     return page;
   }

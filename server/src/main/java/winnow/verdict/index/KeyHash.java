@@ -48,7 +48,8 @@ public final class KeyHash {
     return of(table, keys, row) >>> 32;
   }
 
-  long place(long table, byte[] key, int length) {
-    return ofBytes(table, key, 0, VersionedKeys.baseEnd(key, 0, length)) >>> 32;
+  /** The hash that a key of the log had before it got any branch. */
+  long ofBase(long table, byte[] key, int length) {
+    return ofBytes(table, key, 0, VersionedKeys.baseEnd(key, 0, length));
   }
 }

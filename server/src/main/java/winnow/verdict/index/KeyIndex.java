@@ -12,8 +12,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
+import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.ClusterLevel;
 import winnow.verdict.index.VersionSearch.Goal;
@@ -59,6 +61,7 @@ public final class KeyIndex implements AutoCloseable {
   private final Guard guard;
   private final Rising rising = new Rising();
   private final Upkeep upkeep;
+  private final KeyCursor readBack;
   private final Search judging;
   private final Search fewKeys;
   private final Search manyKeys;
@@ -95,6 +98,7 @@ public final class KeyIndex implements AutoCloseable {
     this.log = log;
     this.budget = budget;
     this.runs = runs;
+    this.readBack = new KeyCursor(log);
     this.judging = new Search(guard, runs, log, hash);
     this.fewKeys = new Search(guard, runs, log, hash);
     this.manyKeys = new Search(guard, runs, log, hash);
@@ -209,6 +213,7 @@ public final class KeyIndex implements AutoCloseable {
    * @param losers takes the number of each row whose key is held at a lower number
    * @return the tables with a row that was passed before and has no winner at or below its number.
    *     Unless they were dropped, the index is then not of this sequence, and must not be used.
+   * @throws KeySums.Mismatch once it has judged only rows before the piece that is wrong
    */
   public Set<Long> judge(List<? extends HeldKeys> pieces, LongConsumer losers) {
     Set<Long> inconsistent = new TreeSet<>();
@@ -228,7 +233,7 @@ public final class KeyIndex implements AutoCloseable {
   public void adopt(Stretch winners) {
     inBatches(
         winners.pieces().stream()
-            .flatMap(piece -> piece.dividedIfVersioned(LEAST_AMENDED_BATCH_ROWS))
+            .flatMap(piece -> piece.dividedIfVersioned(LEAST_AMENDED_BATCH_ROWS, hash))
             .toList(),
         this::adopt);
     advance(winners.endSeq());
@@ -344,8 +349,14 @@ public final class KeyIndex implements AutoCloseable {
   public Stretch winners(
       HashRange range, long fromSeq, long untilSeq, long maxBytes, KeyTest leftOut) {
     long endSeq = Math.min(untilSeq, judged);
-    return guard.watch(
-        () -> StretchBuilder.copy(log, hash, range, fromSeq, endSeq, maxBytes, leftOut));
+    Supplier<Stretch> reading =
+        () -> StretchBuilder.copy(log, hash, range, fromSeq, endSeq, maxBytes, leftOut);
+    // One reading's sums would vouch for a key that was spoiled just after its block was checked.
+    Stretch winners = guard.watch(reading);
+    if (!winners.addsUpLike(guard.watch(reading))) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "two readings of the key log differ");
+    }
+    return winners;
   }
 
   /** Takes a count some way towards {@code untilSeq}, which must not be past {@link #judged}. */
@@ -475,13 +486,7 @@ public final class KeyIndex implements AutoCloseable {
     logBytes = log.sizeBytes();
     keysByTable.putAll(manifest.keysByTable());
     rising.recover(manifest.rising(), keysByTable.keySet());
-    KeyCursor at = new KeyCursor(log);
-    for (at.load(manifest.indexedPage(), RunEntry.MAX_PAGE); at.next(); ) {
-      long fingerprint = fingerprint(hash.of(at.table, at.key, 0, at.keyLength));
-      runs.memtable().add(RunEntry.of(fingerprint, at.page()));
-      runs.entered(at.page());
-      makeRoom();
-    }
+    Entering.again(manifest.indexedPage(), readBack, hash, fingerprintBits, runs, this::makeRoom);
   }
 
   private void judge(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent) {
@@ -586,6 +591,7 @@ public final class KeyIndex implements AutoCloseable {
       guard.locked(() -> entering.step(runs, log));
       makeRoom();
     }
+    entering.check(readBack, hash);
     if (apart) {
       emptyMemtable();
     }

@@ -63,6 +63,9 @@ final class KeyLog implements AutoCloseable {
   private final PageSalts salts;
   private final CRC32C sealing = new CRC32C();
 
+  /** Of the open block's records, taken as they are added. */
+  private final CRC32C openRecords = new CRC32C();
+
   /** Pages from {@code bufferedPage} on. The open block is {@code [blockStart, end)} of it. */
   private final byte[] buffer = new byte[BUFFER_BYTES + 2 * MAX_BLOCK_BYTES];
 
@@ -148,6 +151,8 @@ final class KeyLog implements AutoCloseable {
     }
     CHARS.set(buffer, blockStart + LENGTH_AT, (char) length);
     INTS.set(buffer, blockStart, checksum(sealing, buffer, blockStart, length, page));
+    checkOpenBlock(buffer, blockStart);
+    openRecords.reset();
     blockStart += pagesOf(length) * PAGE_BYTES;
     Arrays.fill(buffer, end, blockStart, (byte) 0);
     end = blockStart + HEADER_BYTES;
@@ -256,7 +261,20 @@ final class KeyLog implements AutoCloseable {
     boolean sealed = page < openPage();
     int length = sealed ? blockLength(buffer, from) : end - blockStart;
     System.arraycopy(buffer, from, into, 0, length);
+    if (!sealed) {
+      checkOpenBlock(into, 0);
+    } else if (length < HEADER_BYTES || !isIntact(sealing, into, 0, length, page)) {
+      throw Damage.inMemory("block of new keys");
+    }
     return new Unwritten(length, sealed);
+  }
+
+  private void checkOpenBlock(byte[] bytes, int start) {
+    sealing.reset();
+    sealing.update(bytes, start + HEADER_BYTES, end - blockStart - HEADER_BYTES);
+    if (sealing.getValue() != openRecords.getValue()) {
+      throw Damage.inMemory("block of new keys");
+    }
   }
 
   private void drain() {
@@ -305,6 +323,7 @@ final class KeyLog implements AutoCloseable {
       beforeOffset = offset;
     }
     if (i > from) {
+      openRecords.update(buffer, end, filled - end);
       end = filled;
       // A copy, or every shard would keep its last batch's keys.
       lastKey = Arrays.copyOfRange(before, beforeFrom, beforeFrom + beforeLength);

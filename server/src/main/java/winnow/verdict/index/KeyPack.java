@@ -4,6 +4,7 @@ import static winnow.verdict.index.KeyBytes.putNumber;
 
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 
 /**
@@ -111,9 +112,18 @@ public final class KeyPack {
     }
   }
 
-  /** Passes each section of a pack, with its label. No key is read until it is unpacked. */
+  /**
+   * Passes each section of a pack, with its label. No key is read until it is unpacked.
+   *
+   * @param sums of each section, if the pack came with them
+   */
   public static void open(
-      byte[] pack, long table, long extent, long seqBase, ObjIntConsumer<HeldKeys> sections) {
+      byte[] pack,
+      int @Nullable [] sums,
+      long table,
+      long extent,
+      long seqBase,
+      ObjIntConsumer<HeldKeys> sections) {
     KeyBytes.Reader in = new KeyBytes.Reader(pack, 0);
     int baseOffset = (int) in.readNumber();
     int modelLength = (int) in.readNumber();
@@ -121,12 +131,13 @@ public final class KeyPack {
     in.at += modelLength;
     int directoryBytes = (int) in.readNumber();
     int directoryEnd = in.at + directoryBytes;
-    for (int start = directoryEnd; in.at < directoryEnd; ) {
+    for (int start = directoryEnd, section = 0; in.at < directoryEnd; section++) {
       int label = (int) in.readNumber();
       int rows = (int) in.readNumber();
       int keyBytes = (int) in.readNumber();
       int end = start + (int) in.readNumber();
-      sections.accept(new Section(head, rows, keyBytes, start, end), label);
+      int sum = sums == null ? KeySums.NONE : sums[section];
+      sections.accept(new Section(head, rows, sum, keyBytes, start, end), label);
       start = end;
     }
   }
@@ -140,7 +151,7 @@ public final class KeyPack {
       int modelAt,
       int modelLength) {}
 
-  private record Section(Head head, int rows, int keyBytes, int start, int end)
+  private record Section(Head head, int rows, int sum, int keyBytes, int start, int end)
       implements HeldKeys {
     @Override
     public long table() {

@@ -13,10 +13,16 @@ import winnow.base.row.BytesColumn;
  * @param offsets ascending, one for each key
  * @param keys as {@link PackedKeys} gives them
  */
-public record KeyPiece(long table, long extent, long seqBase, int[] offsets, BytesColumn keys)
+public record KeyPiece(
+    long table, long extent, long seqBase, int[] offsets, BytesColumn keys, int sum)
     implements HeldKeys {
   /** A piece in a message: a {@link KeyPack} of one section. */
-  record Wire(long table, long extent, long seqBase, byte[] pack) {}
+  record Wire(long table, long extent, long seqBase, byte[] pack, int sum) {}
+
+  /** Keys that come from no checksummed place. */
+  public KeyPiece(long table, long extent, long seqBase, int[] offsets, BytesColumn keys) {
+    this(table, extent, seqBase, offsets, keys, KeySums.NONE);
+  }
 
   @Override
   public long position() {
@@ -60,33 +66,44 @@ public record KeyPiece(long table, long extent, long seqBase, int[] offsets, Byt
   }
 
   /** The parts share its bytes. */
-  Stream<KeyPiece> dividedIfVersioned(int mostRows) {
+  Stream<KeyPiece> dividedIfVersioned(int mostRows, KeyHash hash) {
     if (rows() <= mostRows
         || !VersionedKeys.is(keys.data(), keys.offsets()[0], keys.offsets()[1])) {
       return Stream.of(this);
     }
-    return IntStream.iterate(0, from -> from < rows(), from -> from + mostRows)
-        .mapToObj(from -> part(from, Math.min(rows(), from + mostRows)));
+    List<KeyPiece> parts =
+        IntStream.iterate(0, from -> from < rows(), from -> from + mostRows)
+            .mapToObj(from -> part(from, Math.min(rows(), from + mostRows), hash))
+            .toList();
+    KeySums.check(this, parts.stream().mapToInt(KeyPiece::sum).sum());
+    return parts.stream();
   }
 
-  private KeyPiece part(int from, int to) {
+  private KeyPiece part(int from, int to, KeyHash hash) {
+    int partSum = (to - from) * KeySums.origin(extent, seqBase);
+    for (int row = from; row < to; row++) {
+      partSum += KeySums.term(KeySums.tag(hash.of(table, keys, row), keys, row, offsets[row]));
+    }
     int[] starts = Arrays.copyOfRange(keys.offsets(), from, to + 1);
     BytesColumn some = new BytesColumn(keys.data(), starts, null, to - from);
-    return new KeyPiece(table, extent, seqBase, Arrays.copyOfRange(offsets, from, to), some);
+    return new KeyPiece(
+        table, extent, seqBase, Arrays.copyOfRange(offsets, from, to), some, partSum);
   }
 
   Wire toWire() {
     KeyPack.Writer writer = new KeyPack.Writer(keys, offsets);
     writer.add(0, IntStream.range(0, rows()).toArray(), 0, rows());
-    return new Wire(table, extent, seqBase, writer.finish());
+    return new Wire(table, extent, seqBase, writer.finish(), sum);
   }
 
   static KeyPiece fromWire(Wire wire) {
     List<HeldKeys> sections = new ArrayList<>(1);
-    KeyPack.open(wire.pack, wire.table, wire.extent, wire.seqBase, (keys, _) -> sections.add(keys));
+    KeyPack.open(
+        wire.pack, null, wire.table, wire.extent, wire.seqBase, (keys, _) -> sections.add(keys));
     HeldKeys only = sections.getFirst();
     KeyRows rows = KeyRows.withRoomFor(only.rows(), only.keyBytes());
     only.unpack(rows, 0);
-    return new KeyPiece(wire.table, wire.extent, wire.seqBase, rows.offsets(), rows.keys());
+    return new KeyPiece(
+        wire.table, wire.extent, wire.seqBase, rows.offsets(), rows.keys(), wire.sum);
   }
 }

@@ -44,12 +44,18 @@ final class Memtable {
     return count;
   }
 
+  /** Of the {@link #summand}s of its entries, as they were when they came. */
+  long sum() {
+    return Arrays.stream(sums).sum();
+  }
+
   boolean isFull() {
     return full;
   }
 
-  void add(long entry) {
-    put(take(RunEntry.fingerprint(entry)), entry);
+  /** Returns what it added to its bucket's sum. */
+  long add(long entry) {
+    return put(take(RunEntry.fingerprint(entry)), entry);
   }
 
   /** Takes the slot for an entry, which must be {@link #set} before the table is read. */
@@ -61,16 +67,22 @@ final class Memtable {
     return bucket * STRIDE + size;
   }
 
-  /** Reads the slots first: many reads can miss the cache at once, and writes only a few. */
-  void set(int[] taken, long[] entries, int entryCount) {
+  /**
+   * Reads the slots first: many reads can miss the cache at once, and writes only a few.
+   *
+   * @return what it added to the buckets' sums
+   */
+  long set(int[] taken, long[] entries, int entryCount) {
     long read = 0;
     for (int i = 0; i < entryCount; i++) {
       read += slots[taken[i]];
     }
     touched = read;
+    long added = 0;
     for (int i = 0; i < entryCount; i++) {
-      put(taken[i], entries[i]);
+      added += put(taken[i], entries[i]);
     }
+    return added;
   }
 
   /** Reads the fingerprint's bucket, so that many cache misses can overlap. */
@@ -134,9 +146,11 @@ final class Memtable {
     full = false;
   }
 
-  private void put(int slot, long entry) {
+  private long put(int slot, long entry) {
     slots[slot] = entry;
-    sums[slot / STRIDE] += summand(entry);
+    long summand = summand(entry);
+    sums[slot / STRIDE] += summand;
+    return summand;
   }
 
   private void check(int bucket) {
@@ -151,7 +165,7 @@ final class Memtable {
   }
 
   /** Mixed, or the same flip in several entries could cancel out. */
-  private static long summand(long entry) {
+  static long summand(long entry) {
     long spread = (entry ^ (entry >>> Integer.SIZE)) * 0x9E3779B97F4A7C15L;
     return spread ^ (spread >>> Integer.SIZE);
   }

@@ -3,6 +3,7 @@ package winnow.verdict.index;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 
@@ -49,6 +50,7 @@ final class Run implements AutoCloseable {
   private final SlotFormat format;
   private boolean synced;
   private boolean favoured;
+  private volatile @Nullable Long sum;
 
   Run(String name, Shape shape, DiskFile file, boolean synced) {
     this.name = name;
@@ -82,6 +84,51 @@ final class Run implements AutoCloseable {
 
   long count() {
     return shape.entries;
+  }
+
+  /**
+   * Of the {@link Memtable#summand}s of its entries. The first call reads them all, and checks that
+   * the sieve hides none.
+   */
+  long sum() {
+    Long known = sum;
+    if (known == null) {
+      known = readSum();
+      sum = known;
+    }
+    return known;
+  }
+
+  private long readSum() {
+    Entries entries = entries(0, RunEntry.FINGERPRINTS);
+    Blocks.Cursor sifting =
+        sieve.count() > 0 ? sieve.scan(0, sieve.count(), Blocks.BUFFERED) : null;
+    long[] chunk = new long[Entries.CHUNK];
+    long total = 0;
+    for (int count; (count = entries.next(chunk)) > 0; ) {
+      for (int i = 0; i < count; i++) {
+        total += Memtable.summand(chunk[i]);
+      }
+      if (sifting != null) {
+        checkSieve(sifting, chunk, count);
+      }
+    }
+    return total;
+  }
+
+  private void checkSieve(Blocks.Cursor sifting, long[] entries, int count) {
+    long entered = -1;
+    for (int i = 0; i < count; i++) {
+      long fingerprint = RunEntry.fingerprint(entries[i]);
+      long block = sieveBlock(fingerprint);
+      if (block != entered) {
+        sifting.enter(block);
+        entered = block;
+      }
+      if (!RunSieve.passes(sifting, fingerprint)) {
+        throw Damage.in(name, "its sieve lacks a key");
+      }
+    }
   }
 
   /** Only a synced run can be named by a checkpoint. */

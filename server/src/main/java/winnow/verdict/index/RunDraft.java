@@ -1,5 +1,6 @@
 package winnow.verdict.index;
 
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
@@ -15,8 +16,9 @@ final class RunDraft implements AutoCloseable {
    * What a run is made of.
    *
    * @param entries gives them all, from the first, each time
+   * @param sum what the run's {@link Run#sum} must be
    */
-  record Content(Supplier<Entries> entries, long count, SlotFormat.Pages pages) {}
+  record Content(Supplier<Entries> entries, long count, LongSupplier sum, SlotFormat.Pages pages) {}
 
   private final String name;
   private final int id;
@@ -74,7 +76,7 @@ final class RunDraft implements AutoCloseable {
     return false;
   }
 
-  /** Writes what is left. The run takes over the file. */
+  /** Writes what is left, and reads it all back. The run takes over the file. */
   Run finish() {
     advance(Long.MAX_VALUE);
     int perBlock = attempt.format.perBlock;
@@ -84,6 +86,9 @@ final class RunDraft implements AutoCloseable {
     Run.Shape shape =
         new Run.Shape(id, salt, content.count, homes, blocks, sieveBlocks, perBlock, content.pages);
     Run run = new Run(name, shape, file, false);
+    if (run.sum() != content.sum.getAsLong()) {
+      throw Damage.inMemory("draft of a run");
+    }
     finished = true;
     return run;
   }

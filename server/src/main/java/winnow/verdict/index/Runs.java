@@ -2,6 +2,7 @@ package winnow.verdict.index;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import winnow.base.host.DiskRoom;
 
@@ -91,7 +92,7 @@ final class Runs implements AutoCloseable {
     try (RunDraft draft =
         draft(
             id,
-            new RunDraft.Content(memtable::sorted, memtable.count(), pages),
+            new RunDraft.Content(memtable::sorted, memtable.count(), memtable::sum, pages),
             true,
             Blocks.BUFFERED)) {
       return draft.finish();
@@ -153,7 +154,8 @@ final class Runs implements AutoCloseable {
     var pages =
         new SlotFormat.Pages(
             inputs.getFirst().shape().pages().first(), inputs.getLast().shape().pages().last());
-    return draft(id, new RunDraft.Content(merged, count, pages), young, bufferedBlocks);
+    LongSupplier sum = () -> inputs.stream().mapToLong(Run::sum).sum();
+    return draft(id, new RunDraft.Content(merged, count, sum, pages), young, bufferedBlocks);
   }
 
   /** Puts a run in the place of some neighbours. Once it is not young, no earlier one is. */

@@ -8,4 +8,13 @@ import java.util.List;
  *
  * @param pieces in sequence order
  */
-public record Stretch(List<KeyPiece> pieces, long endSeq) {}
+public record Stretch(List<KeyPiece> pieces, long endSeq) {
+  /** Whether two readings of the same keys found the same. */
+  boolean addsUpLike(Stretch other) {
+    return endSeq == other.endSeq && sum() == other.sum();
+  }
+
+  private int sum() {
+    return pieces.stream().mapToInt(KeyPiece::sum).sum();
+  }
+}

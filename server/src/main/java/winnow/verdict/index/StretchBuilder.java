@@ -15,6 +15,7 @@ final class StretchBuilder {
   private long extent;
   private long seqBase;
   private int rows;
+  private int sum;
   private int[] offsets = new int[256];
   private int[] starts = new int[257];
   private byte[] keys = new byte[4096];
@@ -35,9 +36,10 @@ final class StretchBuilder {
       if (at.seq() < fromSeq) {
         continue;
       }
+      long baseHash = at.baseHash(hash);
       if (!leftOut.test(at.table, at.key, at.keyLength)
-          && range.contains(hash.place(at.table, at.key, at.keyLength))) {
-        stretch.add(at);
+          && range.contains(KeySums.place(baseHash))) {
+        stretch.add(at, baseHash);
       }
       if (stretch.sizeBytes() >= maxBytes || ++scanned >= MAX_SCANNED_RECORDS) {
         return stretch.build(at.seq() + 1);
@@ -46,7 +48,7 @@ final class StretchBuilder {
     return stretch.build(endSeq);
   }
 
-  private void add(KeyCursor record) {
+  private void add(KeyCursor record, long baseHash) {
     if (record.extent != extent || record.seqBase != seqBase) {
       endPiece();
     }
@@ -64,6 +66,7 @@ final class StretchBuilder {
     System.arraycopy(record.key, 0, keys, starts[rows], record.keyLength);
     starts[rows + 1] = VersionedKeys.dropBranch(keys, starts[rows], end);
     offsets[rows++] = record.offset;
+    sum += record.term(baseHash);
   }
 
   private long sizeBytes() {
@@ -80,9 +83,10 @@ final class StretchBuilder {
       BytesColumn column =
           new BytesColumn(
               Arrays.copyOf(keys, starts[rows]), Arrays.copyOf(starts, rows + 1), null, rows);
-      pieces.add(new KeyPiece(table, extent, seqBase, Arrays.copyOf(offsets, rows), column));
+      pieces.add(new KeyPiece(table, extent, seqBase, Arrays.copyOf(offsets, rows), column, sum));
       piecesBytes += pieces.getLast().sizeBytes();
       rows = 0;
+      sum = 0;
     }
   }
 }

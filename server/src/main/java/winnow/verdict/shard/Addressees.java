@@ -46,10 +46,10 @@ record Addressees(int[] nodes, SortedMap<Integer, Long> copiesByCrew) {
     return new Addressees(Ints.toArray(nodes), copies);
   }
 
-  Consignment consign(Round round, int slice, List<List<byte[]>> byCrew) {
+  Consignment consign(Round round, int slice, List<List<Part>> byCrew) {
     List<Part> parts = new ArrayList<>();
     copiesByCrew.forEach(
-        (crew, copies) -> byCrew.get(crew).forEach(pack -> parts.add(new Part(copies, pack))));
+        (crew, copies) -> byCrew.get(crew).forEach(part -> parts.add(part.to(copies))));
     return new Consignment(nodes, round.number(), slice, parts, false);
   }
 

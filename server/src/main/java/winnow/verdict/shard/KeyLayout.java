@@ -8,10 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import winnow.base.row.BytesColumn;
 import winnow.cluster.ledger.KeyMap;
-import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyPack;
+import winnow.verdict.index.KeySums;
+import winnow.verdict.shard.Messages.Part;
+import winnow.verdict.shard.SharedKeys.Chunk;
 
 /** A key map in the form that splitting keys needs. */
 final class KeyLayout {
@@ -58,40 +59,49 @@ final class KeyLayout {
   /**
    * Adds the keys of consecutive rows to the packs of each crew that has some of them.
    *
-   * @param byCrew one list for each of the {@link #crews}
+   * @param origin the rows' {@link KeySums#origin}
+   * @param byCrew one list for each of the {@link #crews}, of parts that are not addressed yet
    * @return how many bytes it added
    */
-  long pack(
-      KeyHash hash, long table, BytesColumn keys, int firstOffset, List<List<byte[]>> byCrew) {
+  long pack(Chunk chunk, int origin, List<List<Part>> byCrew) {
+    long[] tags = chunk.tags();
+    int[] ranges = new int[tags.length];
+    int[] offsets = new int[tags.length];
+    int[] sums = new int[ends.length];
+    for (int row = 0; row < tags.length; row++) {
+      int range = rangeOf(KeySums.place(tags[row]));
+      sums[range] += origin + KeySums.term(tags[row]);
+      ranges[row] = range;
+      offsets[row] = chunk.first() + row;
+    }
     int[] starts = new int[ends.length + 1];
-    int[] rows = sort(rangesOf(hash, table, keys), starts);
-    int[] offsets = new int[rows.length];
-    Arrays.setAll(offsets, row -> firstOffset + row);
-    KeyPack.Writer writer = new KeyPack.Writer(keys, offsets);
+    int[] rows = sort(ranges, starts);
+    KeyPack.Writer writer = new KeyPack.Writer(chunk.keys(), offsets);
     long bytes = 0;
     for (int crew = 0; crew < crews.size(); crew++) {
+      int[] sectionSums = new int[crews.get(crew).ranges.length];
+      int sections = 0;
       for (int range : crews.get(crew).ranges) {
-        writer.add(range, rows, starts[range], starts[range + 1]);
+        if (starts[range] < starts[range + 1]) {
+          writer.add(range, rows, starts[range], starts[range + 1]);
+          sectionSums[sections++] = sums[range];
+        }
       }
-      if (!writer.isEmpty()) {
-        byCrew.get(crew).add(writer.finish());
-        bytes += byCrew.get(crew).getLast().length;
+      if (sections > 0) {
+        byte[] pack = writer.finish();
+        byCrew.get(crew).add(new Part(0, pack, Arrays.copyOf(sectionSums, sections)));
+        bytes += pack.length;
       }
     }
     return bytes;
   }
 
-  private int[] rangesOf(KeyHash hash, long table, BytesColumn keys) {
-    int[] ranges = new int[keys.size()];
-    for (int row = 0; row < ranges.length; row++) {
-      long place = hash.place(table, keys, row);
-      int range = firstRanges[(int) (place >>> BUCKET_SHIFT)];
-      while (place >= ends[range]) {
-        range++;
-      }
-      ranges[row] = range;
+  private int rangeOf(long place) {
+    int range = firstRanges[(int) (place >>> BUCKET_SHIFT)];
+    while (place >= ends[range]) {
+      range++;
     }
-    return ranges;
+    return range;
   }
 
   /** The rows by range, and within it ascending. It notes where each range's begin. */

@@ -1,11 +1,15 @@
 package winnow.verdict.shard;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.KeyEncoding;
 import winnow.base.row.SeqMap;
@@ -19,14 +23,17 @@ import winnow.rows.store.Store;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyPiece;
+import winnow.verdict.index.KeySums;
 import winnow.verdict.index.PackedKeys;
 import winnow.verdict.index.Stretch;
+import winnow.verdict.shard.Messages.Part;
 import winnow.verdict.shard.Messages.Span;
 import winnow.verdict.shard.SharedKeys.Chunk;
 
 /** Reads keys from this node's raw rows, and sorts them by hash. Safe from any thread. */
 record KeyReader(Store store) {
   static final int CHUNK_ROWS = 8192;
+  private static final Logger LOG = LoggerFactory.getLogger(KeyReader.class);
   private static final int MAX_SCAN_ROWS = 1 << 20;
 
   /** A chunk of long keys ends at about this size, since it is copied several times. */
@@ -40,7 +47,7 @@ record KeyReader(Store store) {
    *
    * @param packed is told the size of each chunk, and may throw to end the reading
    */
-  List<List<byte[]>> split(
+  List<List<Part>> split(
       LedgerState state,
       Round.Slice slice,
       int first,
@@ -49,23 +56,28 @@ record KeyReader(Store store) {
       KeyLayout layout,
       LongConsumer packed) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
-    List<List<byte[]>> byCrew = new ArrayList<>();
+    List<List<Part>> byCrew = new ArrayList<>();
+    long seqBase = slice.firstSeq() - slice.from();
+    int origin = KeySums.origin(slice.extent(), seqBase);
+    Span span =
+        new Span(
+            slice.table(),
+            slice.extent(),
+            extent.key(),
+            extent.versioned(),
+            seqBase + first,
+            seqBase + end);
     layout.crews().forEach(_ -> byCrew.add(new ArrayList<>(0)));
-    return withCopy(
+    return withTwoViews(
         state,
         slice.table(),
         slice.extent(),
-        copy -> {
+        (copy, second) -> {
           for (int from = first, to; from < end; from = to) {
-            BytesColumn keys =
-                keys(
-                    copy,
-                    extent.key(),
-                    extent.versioned(),
-                    from,
-                    end - from <= CHUNK_ROWS ? end : chunkEnd(from, end));
-            packed.accept(layout.pack(hash, slice.table(), keys, from, byCrew));
-            to = from + keys.size();
+            int most = end - from <= CHUNK_ROWS ? end : chunkEnd(from, end);
+            Chunk chunk = chunk(hash, copy, second, span, from, most);
+            packed.accept(layout.pack(chunk, origin, byCrew));
+            to = chunk.end();
           }
           return byCrew;
         });
@@ -92,11 +104,11 @@ record KeyReader(Store store) {
       SharedKeys shared,
       boolean withLosers) {
     KeyHash hash = new KeyHash(state.cluster().hashSeed());
-    return withCopy(
+    return withTwoViews(
         state,
         span.table(),
         span.extent(),
-        copy -> {
+        (copy, second) -> {
           SeqMap seqs = copy.seqs();
           RoaringBitmap losers = withLosers ? new RoaringBitmap() : copy.losers();
           List<KeyPiece> pieces = new ArrayList<>();
@@ -113,9 +125,12 @@ record KeyReader(Store store) {
             int start = from;
             Chunk chunk =
                 shared.get(
-                    span.extent(), from, most, until -> chunk(hash, copy, span, start, until));
+                    span.extent(),
+                    from,
+                    most,
+                    until -> chunk(hash, copy, second, span, start, until));
             to = endWithin(chunk, range, from, Math.min(end, chunk.end()), maxBytes);
-            for (KeyPiece piece : select(span, range, chunk, from, seqs.seqs(from, to), losers)) {
+            for (KeyPiece piece : select(span, range, chunk, from, to, seqs, losers)) {
               pieces.add(piece);
               bytes += piece.sizeBytes();
             }
@@ -124,11 +139,22 @@ record KeyReader(Store store) {
         });
   }
 
-  private static Chunk chunk(KeyHash hash, Copy copy, Span span, int from, int to) {
-    BytesColumn keys = keys(copy, span.key(), span.versioned(), from, to);
-    long[] places = new long[keys.size()];
-    Arrays.setAll(places, row -> hash.place(span.table(), keys, row));
-    return new Chunk(from, keys, places);
+  /**
+   * Every copy of a range gets its keys and their sums from here, so none could notice a key that
+   * is misread here. The tags therefore come from a second reading, which checks the writer's
+   * checksums anew and shares no buffer with the first.
+   */
+  private static Chunk chunk(KeyHash hash, Copy copy, Copy second, Span span, int from, int to) {
+    int[] columns = Ints.toArray(span.key());
+    BytesColumn keys = keys(copy.rows().readWithin(columns, from, to, CHUNK_BYTES), span);
+    BytesColumn again = keys(second.rows().read(columns, from, from + keys.size()), span);
+    long[] tags = KeySums.tags(hash, span.table(), again, from);
+    if (!Arrays.equals(tags, KeySums.tags(hash, span.table(), keys, from))) {
+      LOG.error("two readings of extent {} differ: check this machine's memory", span.extent());
+      throw new WinnowException(
+          SqlState.UNAVAILABLE, "two readings of extent " + span.extent() + " differ");
+    }
+    return new Chunk(from, keys, tags);
   }
 
   /**
@@ -138,7 +164,7 @@ record KeyReader(Store store) {
     int end = from;
     for (long bytes = 0; end < to && bytes < maxBytes; end++) {
       int row = end - chunk.first();
-      bytes += range.contains(chunk.places()[row]) ? chunk.keys().length(row) : 0;
+      bytes += range.contains(chunk.place(row)) ? chunk.keys().length(row) : 0;
     }
     return end;
   }
@@ -149,33 +175,37 @@ record KeyReader(Store store) {
       HashRange range,
       Chunk chunk,
       int firstOffset,
-      long[] seqs,
+      int endOffset,
+      SeqMap numbers,
       RoaringBitmap leftOut) {
+    long[] seqs = numbers.seqs(firstOffset, endOffset);
     List<KeyPiece> pieces = new ArrayList<>();
     int[] picked = new int[seqs.length];
     int count = 0;
     for (int row = 0; row < seqs.length; row++) {
       picked[count] = firstOffset + row - chunk.first();
-      boolean inRange = range.contains(chunk.places()[picked[count]]);
+      boolean inRange = range.contains(chunk.place(picked[count]));
       count += inRange && !leftOut.contains(firstOffset + row) ? 1 : 0;
       if (count > 0 && (row + 1 == seqs.length || seqs[row + 1] != seqs[row] + 1)) {
         long seqBase = seqs[row] - firstOffset - row;
         int[] rows = Arrays.copyOf(picked, count);
-        pieces.add(piece(span.table(), span.extent(), seqBase, chunk.first(), chunk.keys(), rows));
+        pieces.add(piece(span, seqBase, numbers, chunk, rows));
         count = 0;
       }
     }
     return pieces;
   }
 
-  /** Turns {@code rows} into the piece's offsets. */
-  private static KeyPiece piece(
-      long table, long extent, long seqBase, int firstOffset, BytesColumn keys, int[] rows) {
-    BytesColumn gathered = keys.gather(rows, rows.length);
+  /** Turns {@code rows} into the piece's offsets. Its sum takes their numbers from the map anew. */
+  private static KeyPiece piece(Span span, long seqBase, SeqMap numbers, Chunk chunk, int[] rows) {
+    BytesColumn gathered = chunk.keys().gather(rows, rows.length);
+    int sum = 0;
     for (int i = 0; i < rows.length; i++) {
-      rows[i] += firstOffset;
+      sum += KeySums.term(chunk.tags()[rows[i]]);
+      rows[i] += chunk.first();
     }
-    return new KeyPiece(table, extent, seqBase, rows, gathered);
+    sum += rows.length * KeySums.origin(span.extent(), numbers.seqAt(rows[0]) - rows[0]);
+    return new KeyPiece(span.table(), span.extent(), seqBase, rows, gathered, sum);
   }
 
   /** Chunks are aligned, as a segment's blocks are. */
@@ -183,19 +213,16 @@ record KeyReader(Store store) {
     return (int) Math.min(end, (from / CHUNK_ROWS + 1L) * CHUNK_ROWS);
   }
 
-  /** Those of rows {@code [from, to)}, or of the first few if they are long. */
-  private static BytesColumn keys(
-      Copy copy, List<Integer> key, boolean versioned, int from, int to) {
-    int[] columns = new int[key.size()];
-    Arrays.setAll(columns, key::get);
-    return PackedKeys.of(
-        KeyEncoding.encode(copy.rows().readWithin(columns, from, to, CHUNK_BYTES)), versioned);
+  private static BytesColumn keys(Batch keyColumns, Span span) {
+    return PackedKeys.of(KeyEncoding.encode(keyColumns), span.versioned());
   }
 
-  private <T> T withCopy(LedgerState state, long table, long extent, Function<Copy, T> work) {
-    try (Copy copy = store.open(state, table, extent)) {
+  private <T> T withTwoViews(
+      LedgerState state, long table, long extent, BiFunction<Copy, Copy, T> work) {
+    try (Copy copy = store.open(state, table, extent);
+        Copy second = store.open(state, table, extent)) {
       try {
-        return work.apply(copy);
+        return work.apply(copy, second);
       } catch (WinnowException failure) {
         if (failure.state().equals(SqlState.DATA_CORRUPTED)) {
           store.reportDamage(table, extent);

@@ -12,6 +12,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
+import winnow.verdict.shard.Messages.Part;
 
 /**
  * Sorts slices' keys by range: a small slice on the caller's thread, and a large one in parts on
@@ -44,7 +45,7 @@ final class KeySplitter {
   }
 
   /** The keys of a slice, packed for each crew of a layout. It fails if they are too many bytes. */
-  CompletableFuture<List<List<byte[]>>> split(
+  CompletableFuture<List<List<Part>>> split(
       LedgerState state, Round.Slice slice, Extent extent, KeyLayout layout, AtomicLong allowance) {
     if (allowance.get() < 0) {
       return CompletableFuture.failedFuture(tooLarge());
@@ -62,7 +63,7 @@ final class KeySplitter {
           Runnable::run);
     }
     int partRows = Math.max(PART_ROWS, Math.ceilDiv(slice.rows(), helpers.size()));
-    CompletableFuture<List<List<byte[]>>> whole = null;
+    CompletableFuture<List<List<Part>>> whole = null;
     for (int from = slice.from(), to; from < slice.to(); from = to) {
       to = from + Math.min(partRows, slice.to() - from);
       int first = from;
@@ -82,7 +83,7 @@ final class KeySplitter {
         SqlState.LIMIT_EXCEEDED, "they are too many, so their shards will ask for them in steps");
   }
 
-  private static List<List<byte[]>> join(List<List<byte[]>> earlier, List<List<byte[]>> later) {
+  private static List<List<Part>> join(List<List<Part>> earlier, List<List<Part>> later) {
     for (int crew = 0; crew < earlier.size(); crew++) {
       earlier.get(crew).addAll(later.get(crew));
     }

@@ -11,6 +11,7 @@ import winnow.base.row.BytesColumn;
 import winnow.cluster.ledger.Bookmark;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.KeyPack;
+import winnow.verdict.index.KeySums;
 import winnow.verdict.index.Sought;
 import winnow.verdict.index.Stretch;
 import winnow.verdict.index.Supersessions;
@@ -25,8 +26,13 @@ final class Messages {
    * @param copies a bit for each node of its consignment that is in the crew
    * @param pack a {@link KeyPack} whose labels are positions in the round's key map. Those who pass
    *     it on never open it.
+   * @param sums of each of its sections, as {@link KeySums} takes them. 0.7.0 sends none.
    */
-  record Part(long copies, byte[] pack) {}
+  record Part(long copies, byte[] pack, int @Nullable [] sums) {
+    Part to(long otherCopies) {
+      return new Part(otherCopies, pack, sums);
+    }
+  }
 
   /**
    * All the keys of one slice for every range that this node is a copy of in the round. So it also
@@ -61,7 +67,7 @@ final class Messages {
         each.add(new Consignment(new int[] {node}, round, slice, new ArrayList<>(), withheld));
       }
       for (Part part : parts) {
-        Part own = new Part(1, part.pack);
+        Part own = part.to(1);
         for (long left = part.copies; left != 0; left &= left - 1) {
           each.get(Long.numberOfTrailingZeros(left)).parts.add(own);
         }

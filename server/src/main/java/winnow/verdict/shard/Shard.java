@@ -2,6 +2,7 @@ package winnow.verdict.shard;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -18,6 +19,7 @@ import winnow.verdict.index.HeldKeys;
 import winnow.verdict.index.IndexFiles;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
+import winnow.verdict.index.KeySums;
 import winnow.verdict.round.Distrust;
 import winnow.verdict.round.Report;
 import winnow.verdict.shard.SliceInbox.Arrivals;
@@ -226,8 +228,7 @@ final class Shard {
     KeyIndex index = indexManager.index();
     if (index != current) {
       current = index;
-      next = 0;
-      begun = null;
+      goBackToIndex();
       filled = false;
       caughtUpUntilMillis = Long.MIN_VALUE;
       learnedUntilMillis = Long.MIN_VALUE;
@@ -276,10 +277,31 @@ final class Shard {
       head = inbox.at(next);
     }
     if (!batch.isEmpty()) {
-      indexManager.work(index, open -> judge(open, batch));
+      work(index, open -> judge(open, batch));
     } else if (next < state.watermark() && !isExpected(state, head)) {
       fetch(state, index);
     }
+  }
+
+  /** Keys that differ from their sum are dropped, and so are lacked and asked for again. */
+  private void work(KeyIndex index, Consumer<KeyIndex> task) {
+    indexManager.work(
+        index,
+        open -> {
+          try {
+            task.accept(open);
+          } catch (KeySums.Mismatch mismatch) {
+            LOG.warn("key shard {} asks again: {}", name.stem(), mismatch.getMessage());
+            context.host().meters().counter("winnow.judge.keys.mismatched").increment();
+            context.loop().execute(this::goBackToIndex);
+          }
+        });
+  }
+
+  /** Forgets which keys it has handed to the index, and goes on from what that has judged. */
+  private void goBackToIndex() {
+    next = 0;
+    begun = null;
   }
 
   /** The rest of a round's keys, or its next ones if many have arrived. */
@@ -393,7 +415,7 @@ final class Shard {
               caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
               learnedUntilMillis = context.now() + context.host().patience().millis(LEARNED_MILLIS);
             }
-            indexManager.work(index, open -> open.adopt(winners));
+            work(index, open -> open.adopt(winners));
           }
           onChange.run();
         },

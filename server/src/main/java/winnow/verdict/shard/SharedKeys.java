@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import winnow.base.row.BytesColumn;
+import winnow.verdict.index.KeySums;
 
 /**
  * The keys that a holder has lately read and hashed for rebuilds. When many ranges are rebuilt at
@@ -14,14 +15,18 @@ import winnow.base.row.BytesColumn;
  * with it. For one loop.
  */
 final class SharedKeys {
-  /** The keys of an extent's rows from {@code first} on, with their places in the hash space. */
-  record Chunk(int first, BytesColumn keys, long[] places) {
+  /** The keys of an extent's rows from {@code first} on, with their {@link KeySums tags}. */
+  record Chunk(int first, BytesColumn keys, long[] tags) {
     int end() {
-      return first + places.length;
+      return first + tags.length;
+    }
+
+    long place(int row) {
+      return KeySums.place(tags[row]);
     }
 
     long sizeBytes() {
-      return 256 + keys.sizeBytes() + (long) Long.BYTES * places.length;
+      return 256 + keys.sizeBytes() + (long) Long.BYTES * tags.length;
     }
   }
 

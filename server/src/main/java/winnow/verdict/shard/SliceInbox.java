@@ -103,7 +103,12 @@ final class SliceInbox {
                   .deliver(delivery.slice(), keys);
       for (Part part : delivery.parts()) {
         KeyPack.open(
-            part.pack(), slice.table(), slice.extent(), slice.firstSeq() - slice.from(), keep);
+            part.pack(),
+            part.sums(),
+            slice.table(),
+            slice.extent(),
+            slice.firstSeq() - slice.from(),
+            keep);
       }
       own.values().forEach(keys -> keys.endDelivery(delivery.slice()));
     }

@@ -35,6 +35,7 @@ class KeyPackTest {
       List<Integer> seen = new ArrayList<>();
       KeyPack.open(
           pack(keys, labels),
+          null,
           7,
           8,
           9,

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.Disk;
@@ -111,7 +112,12 @@ class MergesTest {
           };
         };
     var pages = new SlotFormat.Pages(KeyLog.FIRST_PAGE, KeyLog.FIRST_PAGE);
-    var content = new RunDraft.Content(entries, sorted.length, pages);
+    var content =
+        new RunDraft.Content(
+            entries,
+            sorted.length,
+            () -> LongStream.of(sorted).map(Memtable::summand).sum(),
+            pages);
     try (RunDraft draft =
         new RunDraft(new LocalDisk(folder), "in" + id, id, id, content, false, Blocks.BUFFERED)) {
       return draft.finish();

@@ -74,7 +74,7 @@ class RunTest {
   }
 
   static Run write(Disk disk, String name, long salt, Memtable memtable, SlotFormat.Pages pages) {
-    var content = new RunDraft.Content(memtable::sorted, memtable.count(), pages);
+    var content = new RunDraft.Content(memtable::sorted, memtable.count(), memtable::sum, pages);
     try (RunDraft draft = new RunDraft(disk, name, 0, salt, content, false, Blocks.BUFFERED)) {
       return draft.finish();
     }
