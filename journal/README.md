@@ -19,6 +19,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Quick cuts](quick-cuts.md)
 - [The catalog's identities and past](catalog-past.md)
 - [What the code assumes of its libraries, and which defaults were unsafe](checked-assumptions.md)
+- [Four known faults of the JDK and the libraries](library-faults.md)
 
 ## Writing rows
 

@@ -15,14 +15,14 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | A5 | [A copy that a later transaction swapped in hid acknowledged rows](later-swap-hides-rows.md) | Mended | |
 | A6 | [A resumed `restore --table` lost keys, stored rows twice and reported success](resumed-table-restore-loses-keys.md) | Mended | |
 | A7 | [RETIRE gave up the last sound copy of a segment](retire-trusts-the-page-cache.md) | Mended | |
-| A8 | [Two clones of a stopped voter both voted](two-clones-both-vote.md) | Mended in part | A running node's saved memory. No fix without the hypervisor's help. |
+| A8 | [Two clones of a stopped voter both voted](two-clones-both-vote.md) | Mended | A running node's saved memory is a stated limit. |
 | A9 | [A copy of a paused sole voter served beside it](copy-of-a-sole-voter.md)<br>[Restored machines serve an old history](restored-machines-serve-old-history.md) | Mended in part | An old folder on another machine, and old images. No fix while nodes start unattended and ask nothing outside. |
 | B0 | [After a join, a uuid was NULL in every row](uuid-null-after-join.md) | Mended | |
 | B1 | [A cached sum of the latest rows missed a trade that was cancelled later](cached-latest-misses-cancelled-trade.md) | Mended | |
 | B2 | [A job that followed a table counted trades twice, or missed expired ones](follower-counts-twice-or-misses-rows.md)<br>[A job that goes by `arrival_time` counts rows twice after a swap](follower-by-arrival-counts-twice.md) | Mended in part | A job that goes by its own clock. No fix. A few reports are now refused. |
 | B3 | [`count(t.*)` was 0 in the past after `ADD COLUMN`](whole-rows-uncounted-after-new-column.md) | Mended | |
 | B4 | [A closed period's total still grew](closed-total-still-grows.md) | Mended | |
-| B5 | [A partly restored key folder let resent rows win again](key-files-of-two-lives.md)<br>[One faulty copy of a key shard decided a verdict](one-key-shard-decides-alone.md) | Mended in part | A spoiled key in a lone copy: tried and failed. A supersession that is spoiled after its check: not tried. |
+| B5 | [A partly restored key folder let resent rows win again](key-files-of-two-lives.md)<br>[One faulty copy of a key shard decided a verdict](one-key-shard-decides-alone.md) | Mended in part | A spoiled key in a lone copy: tried and failed. |
 | B6 | [`keys.*` forgot losers of an open period, and changed its past](keys-forget-open-losers.md) | Mended | |
 | B7 | [A failed pipeline kept its debit without the credit](pipeline-keeps-its-first-rows.md) | Mended | |
 | B8 | [After a rename, the listed query of a view of the latest rows gave other sums](listed-view-of-latest-stale.md) | Mended | |
@@ -198,3 +198,6 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Parallel loads of wide rows waited for each other's memory](wide-copies-wait-for-each-other.md) | Mended | |
 | New | [Parallel restores of wide rows end a small node](parallel-restores-fill-the-heap.md) | Not reached | |
 | New | [On a nearly full node, stalled INSERTs hold up other feeds](stalled-inserts-hold-up-a-full-node.md) | Not reached | |
+| New | [A backup to a URL went to a local folder, and let rows expire](backup-to-a-url.md) | Mended | |
+| New | [An old Parquet page was read as all NULL](parquet-page-read-as-nulls.md) | Mended | Such a page is refused. |
+| B5 | [A record of a superseded row was served after a bit of it had flipped](spoiled-supersession-is-served.md) | Mended | |

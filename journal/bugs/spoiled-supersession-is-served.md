@@ -15,4 +15,5 @@ Reads check pages from memory as they do those from disk. A failure stops the in
 
 **Cost.** A checksum of about 8 bytes for each amendment, and of 1 KiB for each buffered page that is read. It was not timed.
 
-**Not covered.** What a query has decoded from a checked page has no checksum, like any other value that a query holds.
+**Not covered.** What a read has decoded from a checked page has no checksum, and neither have the sets that holders keep of it.
+A copy that catches up finds its records by its own search of checksummed entries, and does not compare them with a sibling's. Their ranges may differ, and a second search takes over twice as long as the first.
