@@ -7,7 +7,7 @@ time gave the watermark of an hour before.
 
 **Cause.** Stamps never fall, so an earlier time was raised to the last stamp's. And the timeline has one watermark for each time, that of its first coming.
 
-**Fix.** A leader whose time is over 0.25 s before the last stamp makes blind stamps, so `arrival_time` is NULL. It also notes in the ledger each time that the
+**Fix.** A leader whose time is over 0.25 s before the last stamp makes blind stamps, so `arrival_time` was NULL, until [those got times](times-unknown-after-clocks-were-ahead.md). It also notes in the ledger each time that the
 clocks show again (`RepeatedTimes`), and `as_of` refuses those for ever, with `22023`. Until the leader has noticed, a reader whose own clock is behind asks the
 voters itself. Old entries replay as before.
 

@@ -1,4 +1,4 @@
-# Partly open: repeated times that no leader saw
+# Repeated times that no leader saw
 
 **Found by** the tester of the ledger fixes (a model).
 
@@ -24,11 +24,16 @@ What the voters had seen since the last stamp was in memory only. After a restar
 Stamps cannot serve, [since they never fall](idle-clocks-go-back.md), and a ledger entry every few seconds would wake every node. So each idle voter writes what it has seen to
 `ledger/times`, which costs it a synced file every 2 s. `anIdleTimeThatIsRepeatedAfter…` and `…LongAfterARestart…` failed without that.
 
-## Still open
+## A stop of all voters
 
-It takes a stop of all voters, and has a test that is expected to fail.
+We first held that this had no fix. But a machine's uptime outlasts its processes. From level 3 each voter writes the agreed time, the boot's id and the uptime to `ledger/uptime`,
+every 10 s and after a jump (`TimeAcrossStops`). A voter that starts in the same boot finds from them how far the clocks went back, and notes all that they may have repeated of its last run.
+That can be up to 12 s too much, or the jump's length if the other voters ran meanwhile. It is a file of its own since `ledger/times` is written only while idle, in a form that cannot change.
+`…OnlyWhileNoNodeRuns…` tests it.
 
-**The clocks go back while the voters stand, or in their last half second** (`…OnlyWhileNoNodeRuns…`). Times that are repeated before they run again keep the
+## The limit
+
+**The clocks go back while all voters' machines reboot, or in their last half second** (`…OnlyWhileAllMachinesReboot…`). Times that are repeated before they run again keep the
 watermark of their first coming, the only one that live reads had then, those last moments apart. No rule can refuse just these. Voters that start 3 s behind their
 last stamp cannot tell a jump of 3 s from one of an hour and an hour's stop. If the clocks have caught up, there is no trace at all. So every restart would have to refuse
 every earlier time. The monotonic clock does not outlast a reboot.

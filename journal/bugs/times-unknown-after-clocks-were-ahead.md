@@ -1,16 +1,15 @@
-# After the clocks were ahead, times are unknown until they get there again
-
-**Open.** No row is lost, and no answer is wrong.
+# After the clocks were ahead, rows had no time, and reports left them out
 
 **Found by** a reading of the code (by a model), during the fix of [wrong clocks](wrong-clock-expires-a-table.md).
 
-**How it shows.** Most voters' clocks are a year ahead while one row arrives, and are then put right. For a year, new rows have no `arrival_time`, `as_of` refuses their times, and `retention` counts their age from that year's end.
+**How it showed.** Most voters' clocks are a year ahead while one row arrives, and are then put right. For a year, new rows have no `arrival_time`, `as_of` refuses their times, and `retention` counts their age from that year's end.
+We took that for no wrong answer, which was a mistake: after a step of 20 s, a report on the last hour counted 2 of 4 trades, since NULL passes no filter.
 
 **Cause.** Stamps never fall, so that they can be searched by time. One stamp in the future holds all later ones there.
 
 **What was considered.** Stamping no time while the clocks are ahead of the count would do the same harm after every stop and every right correction, until an admin confirms it.
 
-**The attempt, which was not kept.** At level 2, the leader's entry told the time of day even while that was behind the last stamp, if `CountedTime` said that the clocks had jumped over it.
+**A first attempt, which was not kept.** At level 2, the leader's entry told the time of day even while that was behind the last stamp, if `CountedTime` said that the clocks had jumped over it.
 The stamp stayed blind, so `as_of` was unchanged, and held that time, negated, in place of its watermark. `arrival_time` gave it, and `Stamps.watermarkReachedBy` searched such stamps for `retention`.
 It ran on one embedded node, after its clock had been a year ahead:
 
@@ -28,9 +27,18 @@ From reading only: `ArrivalBound.start` also takes times to ascend, `CountedTime
 Take two histories that differ only in whether a client made such a read, and restart all nodes. When that time really comes, after further rows, its true watermark would change an answer in the first history,
 and the old one would be wrong in both. No node can tell them apart, so both must refuse.
 
-**A fix is left to try.** It needs both of these:
+**Fix,** in two parts.
 
-- A timeline in ascending parts, of which the ledger itself keeps the first numbers and the ranges of time. `retention`, `EXPIRE BEFORE`, both checks of a job's position and a restore must each go by part.
-- For `as_of`, a time that the clocks jumped over must be refused while they are ahead, or be noted in the ledger before it is answered. A stop of all voters looks like such a jump, so refusing would take its times away too.
+- An unknown time is an error wherever it would decide which rows count. `DecisiveTimes` marks every call in a plan but those whose value is only shown, orders the result, or goes to `IS NULL`, `coalesce` or `count`.
+  The mark is the call's identity, which a node of 0.7.0 ignores, so that node's part of a scan has the old fault until it is upgraded.
+- From level 3, a blind stamp holds the time at which its rows were numbered, as in the first attempt. But only `arrival_time` reads it. Stamps' own times still never fall, and `as_of`, `retention` and `EXPIRE BEFORE`
+  search only those, which removes the attempt's faults. The check of a job's position uses the later of the two times. A backup carries the stamps as they are, and a restore below level 3 drops their times.
 
-**Test.** `WrongClockTest.rowsHaveTheirArrivalTimesAgain…`, which is expected to fail.
+| Not chosen | Why |
+|---|---|
+| A timeline in ascending parts, each searched by time | It was worked out as far as its rules. `as_of` must refuse a time that two parts cover, as shown above. A floor cannot pass the rows from ahead, and a row from behind may come from a clock that was wrong, not put right. So both searches would skip a later part until it had caught up, just as they skip blind stamps. |
+| An error for every unknown time, even one that is only shown | Nobody could find or list those rows. |
+
+**Cost.** `as_of` still refuses the times until the clocks have caught up, and `retention` keeps those rows that much longer. Arrival times may fall from one row to the next. Each of the leader's entries is about 7 bytes longer.
+
+**Test.** `UnknownTimesTest`, `WrongClockTest.rowsHaveTheirArrivalTimesAgain…` and `ClocksGoBackTest.everyRowHasATime…`. The last found that rows in the final 0.25 s before the clocks caught up got a time that had not come yet.

@@ -7,15 +7,17 @@ import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
+import winnow.StatedLimit;
 import winnow.base.host.Host;
 import winnow.base.host.Settings;
+import winnow.base.host.Uptime;
 import winnow.base.row.Batch;
 import winnow.base.row.Field;
 import winnow.base.row.LongColumn;
@@ -45,6 +47,8 @@ class ClocksGoBackTest {
               writers.put(host.id(), DataPath.start(withClock(host), ledger).ingest()));
   private Set<Integer> wrong = Set.of(1, 2, 3);
   private long clocksOffMillis;
+  private boolean rebooting = true;
+  private int boots;
   private SimNode node;
   private Table table;
 
@@ -59,14 +63,39 @@ class ClocksGoBackTest {
   }
 
   @Test
-  void aRowsArrivalTimeIsUnknownWhileTheClocksAreBack() {
+  void aRowsArrivalTimeFollowsClocksThatGoBack() {
     assertThat(arrivalOfALaterRow()).isEqualTo("right");
 
     clocksOffMillis = -HOUR;
-    assertThat(arrivalOfALaterRow()).isEqualTo("unknown");
+    assertThat(arrivalOfALaterRow()).isEqualTo("right");
+
+    clocksOffMillis = -HOUR - 5 * MINUTE;
+    assertThat(arrivalOfALaterRow()).isEqualTo("right");
 
     clocksOffMillis = 0;
     assertThat(arrivalOfALaterRow()).isEqualTo("right");
+  }
+
+  @Test
+  void everyRowHasATimeFromWhenTheClocksArePutRightUntilAfterTheyCatchUp() {
+    clocksOffMillis = 20_000;
+    feed(5_000);
+    clocksOffMillis = 0;
+    world.runFor(1_000);
+    Map<Long, Range<Long>> written = new HashMap<>();
+    for (int row = 0; row < 500; row++, world.runFor(row % 7 * 20)) {
+      long sentMillis = world.nowMillis();
+      written.put(writeRow(), Range.closed(sentMillis - 270, world.nowMillis() + 20));
+    }
+    world.runFor(1_000);
+
+    Stamps stamps = new Stamps(node.host(), node.ledger());
+    written.forEach(
+        (seq, span) ->
+            assertThat(stamps.ofRow(seq).arrivalMillis())
+                .as("row %d", seq)
+                .isBetween(span.lowerEndpoint(), span.upperEndpoint()));
+    assertThat(world.consensus().state().timeline().recent().getLast().isBlind()).isFalse();
   }
 
   @Test
@@ -173,11 +202,22 @@ class ClocksGoBackTest {
     assertThat(watermarkOfPresentAfter(-8_000, () -> restartAllAfter(200))).isNegative();
   }
 
+  /** After a stop of 5 s, the clocks are still behind, or have caught up. */
+  @ParameterizedTest
+  @ValueSource(longs = {-8_000, -2_000, -600})
+  void aTimeThatIsRepeatedOnlyWhileNoNodeRunsIsRefused(long jumpMillis) {
+    long earlyMillis = world.nowMillis() + 1_000;
+    rebooting = false;
+    assertThat(watermarkOfPresentAfter(jumpMillis, () -> restartAllAfter(0))).isNegative();
+    assertThat(watermarkAt(earlyMillis)).isPositive();
+    assertThat(watermarkAt(world.nowMillis() + clocksOffMillis - 1_000)).isPositive();
+  }
+
   /** The voters find only that the clocks are 3 s behind, as after a jump of 3 s. */
   @Test
-  void aTimeThatIsRepeatedOnlyWhileNoNodeRunsIsRefused() {
+  void aTimeThatIsRepeatedOnlyWhileAllMachinesRebootIsRefused() {
     long found = watermarkOfPresentAfter(-8_000, () -> restartAllAfter(0));
-    KnownBug.shows(
+    StatedLimit.shows(
         "the watermark of a repeated time",
         () -> assertThat(found).as("the watermark of a repeated time").isNegative());
   }
@@ -274,6 +314,7 @@ class ClocksGoBackTest {
   private void restartAllAfter(long millis) {
     world.runFor(millis);
     world.nodes().forEach(SimNode::crash);
+    boots += rebooting ? 1 : 0;
     world.runFor(5_000);
     world.nodes().forEach(SimNode::start);
   }
@@ -344,10 +385,10 @@ class ClocksGoBackTest {
     long arrivedMillis = world.nowMillis();
     world.runFor(1_000);
     Stamp stamp = new Stamps(node.host(), node.ledger()).ofRow(seq);
-    if (stamp.isBlind()) {
+    if (stamp.arrivalMillis() == Timeline.UNKNOWN_TIME) {
       return "unknown";
     }
-    long errorMillis = stamp.firstMillis() - arrivedMillis;
+    long errorMillis = stamp.arrivalMillis() - arrivedMillis;
     return Math.min(Math.abs(errorMillis), Math.abs(errorMillis - clocksOffMillis)) < 1_000
         ? "right"
         : "stale";
@@ -359,8 +400,10 @@ class ClocksGoBackTest {
             Host.class.getClassLoader(),
             new Class<?>[] {Host.class},
             (_, method, arguments) ->
-                method.getName().equals("wallMillis") && wrong.contains(host.id())
-                    ? host.wallMillis() + clocksOffMillis
-                    : method.invoke(host, arguments));
+                switch (method.getName()) {
+                  case "wallMillis" -> host.wallMillis() + (wrong.contains(host.id()) ? clocksOffMillis : 0);
+                  case "uptime" -> Optional.of(new Uptime("boot " + boots, world.nowMillis()));
+                  default -> method.invoke(host, arguments);
+                });
   }
 }

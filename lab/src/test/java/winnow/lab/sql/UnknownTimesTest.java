@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
-/** Of four rows, the second arrived while the clock was back by a little, and has no time. */
+/** Of four rows, the second arrived while the clock was far back, and has no time. */
 class UnknownTimesTest {
   private static final String HOUR = "now() - interval '1 hour'";
 
@@ -34,11 +34,12 @@ class UnknownTimesTest {
     execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
     execute(db, "CREATE VIEW v AS SELECT id, arrival_time(_seq) AS at FROM t");
     execute(db, "INSERT INTO t VALUES (1)");
-    aheadMillis = -2_000;
+    // No stamp holds a time before 1970.
+    aheadMillis = -2 * System.currentTimeMillis();
     Pause.millis(800);
     execute(db, "INSERT INTO t VALUES (2)");
     aheadMillis = 0;
-    Pause.millis(2_500);
+    Pause.millis(3_000);
     execute(db, "INSERT INTO t VALUES (3), (4)");
     assertThat(rows(db, "SELECT id FROM v WHERE at IS NULL")).containsExactly("2");
   }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
@@ -91,7 +90,14 @@ class WrongClockTest {
         number(
             db,
             "SELECT count(*) FROM fills WHERE id = 2 AND arrival_time(_seq) < current_date + 2");
-    KnownBug.shows("rows with a time", () -> assertThat(timed).as("rows with a time").isOne());
+    assertThat(timed).as("rows with a time").isOne();
+
+    // Their times make no row older: the clock is now behind its last stamp, and then 10 days ahead.
+    ahead = Duration.ofDays(10);
+    Pause.millis(SEVERAL_LOOKS_MILLIS);
+    execute(db, "INSERT INTO fills SELECT * FROM fills");
+    Pause.millis(SEVERAL_LOOKS_MILLIS);
+    assertThat(number(db, "SELECT count(*) FROM fills")).isEqualTo(2);
   }
 
   @Test

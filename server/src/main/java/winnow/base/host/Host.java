@@ -1,6 +1,7 @@
 package winnow.base.host;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,6 +27,11 @@ public interface Host {
 
   /** The time of day. It may jump, so it is for display only. */
   long wallMillis();
+
+  /** Empty if it is not known. It may block. */
+  default Optional<Uptime> uptime() {
+    return Optional.empty();
+  }
 
   /** A new generator, for one loop's use. */
   RandomGenerator random();

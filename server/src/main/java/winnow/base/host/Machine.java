@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -69,6 +70,11 @@ public final class Machine implements Host, AutoCloseable {
   @Override
   public long cpuMicros() {
     return THREADS.getCurrentThreadCpuTime() / 1000;
+  }
+
+  @Override
+  public Optional<Uptime> uptime() {
+    return Uptime.ofThisMachine();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package winnow.base.host;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** A host with another network in place of its own. */
@@ -18,6 +19,11 @@ public record Rewired(Host host, Network network) implements Host {
   @Override
   public long cpuMicros() {
     return host.cpuMicros();
+  }
+
+  @Override
+  public Optional<Uptime> uptime() {
+    return host.uptime();
   }
 
   @Override

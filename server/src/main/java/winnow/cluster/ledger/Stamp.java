@@ -5,7 +5,7 @@ package winnow.cluster.ledger;
  * one stamp to the next, nothing that they know falls.
  *
  * @param firstSeq with {@code endSeq}, the rows that they numbered, which may be none
- * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND} or {@link #LOST}
+ * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND}, {@link #LOST} or what {@link #blindAt} gives
  * @param joint whether no read may end among the rows, since that could split a statement or a
  *     transaction. They are then of one round.
  */
@@ -23,11 +23,52 @@ public record Stamp(
    */
   private static final long LOST = -2;
 
+  /** This value and all lower ones hold a time. See {@link #blindAt}. */
+  private static final long TIMED = -3;
+
+  /** From which a blind stamp may hold a time. */
+  public static final int TIMED_BLIND_LEVEL = 3;
+
   /** What a backup holds in place of a page that no member has. */
   public static final Stamp LOST_PAGE = new Stamp(0, 0, 0, 0, LOST, false);
 
+  /**
+   * In place of a watermark, from level 3: it is blind, but its rows were numbered at this time of
+   * day. That may lie before its own times, which cannot follow clocks that go back. No search goes
+   * by it.
+   */
+  static long blindAt(long clockMillis) {
+    return TIMED - clockMillis;
+  }
+
   public boolean isBlind() {
-    return watermark == BLIND || endsLoss();
+    return watermark < 0;
+  }
+
+  /** When its first rows were numbered, or {@link Timeline#UNKNOWN_TIME}. */
+  public long arrivalMillis() {
+    if (isTimedBlind()) {
+      return TIMED - watermark;
+    }
+    return isBlind() ? Timeline.UNKNOWN_TIME : firstMillis;
+  }
+
+  boolean isTimedBlind() {
+    return watermark <= TIMED;
+  }
+
+  /** As a cluster below level 3 can hold it. */
+  public Stamp withoutTimeIfBlind() {
+    return isTimedBlind() ? new Stamp(firstMillis, lastMillis, firstSeq, endSeq, BLIND, joint) : this;
+  }
+
+  /** Whether a later stamp's rows may be said to have arrived when this one's did. */
+  boolean sharesArrivalWith(Stamp next) {
+    if (isTimedBlind() && next.isTimedBlind()) {
+      long laterMillis = next.arrivalMillis() - arrivalMillis();
+      return laterMillis >= 0 && laterMillis < Timeline.GRAIN_MILLIS;
+    }
+    return isTimedBlind() == next.isTimedBlind() || next.firstSeq == next.endSeq;
   }
 
   public boolean endsLoss() {

@@ -23,6 +23,11 @@ public record Timeline(long pages, List<Stamp> recent) {
     return recent.isEmpty() ? Long.MIN_VALUE : recent.getLast().lastMillis();
   }
 
+  /** Whether the clocks have gone back, and rows still have to take their times from them. */
+  public boolean isCatchingUpAt(long millis) {
+    return millis < clockMillis() && recent.getLast().isTimedBlind();
+  }
+
   /**
    * Whether the watermark has risen, and no stamp says when. Until one does the clock stands, since
    * the times that it passed would keep the old watermark for ever.
@@ -50,7 +55,9 @@ public record Timeline(long pages, List<Stamp> recent) {
     if (observation.nowMillis() == Timeline.UNKNOWN_TIME
         || (wasBlind && observation.watermark() < before.watermark())) {
       long millis = Math.max(0, clockMillis());
-      return note(new Stamp(millis, millis, firstSeq, endSeq, Stamp.BLIND, divisible), sameRound);
+      boolean timed = observation.clockMillis() > 0 && endSeq > firstSeq;
+      long blind = timed ? Stamp.blindAt(observation.clockMillis()) : Stamp.BLIND;
+      return note(new Stamp(millis, millis, firstSeq, endSeq, blind, divisible), sameRound);
     }
     long watermark =
         Math.max(observation.watermark(), recent.isEmpty() ? 0 : recent.getLast().watermark());
@@ -103,6 +110,7 @@ public record Timeline(long pages, List<Stamp> recent) {
         || millis - last.firstMillis() >= GRAIN_MILLIS
         || last.endSeq() != next.firstSeq()
         || last.isBlind() != next.isBlind()
+        || !last.sharesArrivalWith(next)
         || (last.joint() ? hasRows && !sameRound : next.joint())) {
       return plus(
           new Stamp(
@@ -114,7 +122,7 @@ public record Timeline(long pages, List<Stamp> recent) {
             millis,
             last.firstSeq(),
             next.endSeq(),
-            next.watermark(),
+            last.isTimedBlind() ? last.watermark() : next.watermark(),
             last.joint());
     return new Timeline(pages, TreePVector.from(recent).with(recent.size() - 1, grown));
   }

@@ -20,6 +20,7 @@ public final class RepeatWatch {
   private final Ledger ledger;
   private final AgreedTime time;
   private final Loop loop;
+  private final TimeAcrossStops stops;
   private final RangeSet<Long> unnoted = TreeRangeSet.create();
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> noting = asking;
@@ -29,12 +30,20 @@ public final class RepeatWatch {
     this.ledger = ledger;
     this.time = time;
     this.loop = loop;
+    stops = new TimeAcrossStops(host);
     time.onJump(this::ask);
   }
 
   /** To be called several times a second. What fails is still due at the next call. */
   public void look() {
     time.watchOwnClock();
+    long millis = time.millis();
+    if (millis != Timeline.UNKNOWN_TIME) {
+      stops.repeatedUnseen(millis).ifPresent(unnoted::add);
+      if (unnoted.isEmpty() && asking.isDone()) {
+        stops.keep(millis);
+      }
+    }
     if (asking.isDone()) {
       ask();
     }

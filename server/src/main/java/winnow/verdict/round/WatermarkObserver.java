@@ -5,6 +5,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.WatermarkObservation;
 import winnow.cluster.time.AgreedTime;
@@ -48,7 +49,7 @@ final class WatermarkObserver {
   private long stampMillis() {
     LedgerState state = ledger.state();
     long millis = time.millis();
-    return RepeatCheck.hasCome(state, millis) ? Timeline.UNKNOWN_TIME : millis;
+    return RepeatCheck.hasCome(state, millis) || state.timeline().isCatchingUpAt(millis) ? Timeline.UNKNOWN_TIME : millis;
   }
 
   /** Called from the loop. */
@@ -74,7 +75,9 @@ final class WatermarkObserver {
     Rise first = unstamped.isEmpty() ? last : unstamped.getFirst();
     long stoodMillis =
         !first.watched ? Long.MIN_VALUE : first == last ? sinceMillis : time.at(first.atMillis);
-    return new WatermarkObservation(last.watermark, sinceMillis, nowMillis, stoodMillis);
+    long clockMillis =
+        ledger.state().releases().level() < Stamp.TIMED_BLIND_LEVEL ? 0 : Math.max(0, time.millis());
+    return new WatermarkObservation(last.watermark, sinceMillis, nowMillis, stoodMillis, clockMillis);
   }
 
   private synchronized void observe(LedgerState state) {

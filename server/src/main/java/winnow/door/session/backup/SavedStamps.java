@@ -43,7 +43,11 @@ public record SavedStamps(List<Stamp> stamps) {
 
   /** Adds them after those that the cluster has, as fast as its leader moves them to disk. */
   public void restore(Ledger ledger, String backup) {
-    for (List<Stamp> some : Lists.partition(stamps, STAMPS_AT_ONCE)) {
+    List<Stamp> storable =
+        ledger.state().releases().level() < Stamp.TIMED_BLIND_LEVEL
+            ? stamps.stream().map(Stamp::withoutTimeIfBlind).toList()
+            : stamps;
+    for (List<Stamp> some : Lists.partition(storable, STAMPS_AT_ONCE)) {
       WinnowException.await(
           ledger.await(state -> state.timeline().recent().size() <= MOST_IN_STATE, SHELVE_MILLIS));
       var step = new RestorationCommand.Within(backup, new TimelineCommand.Import(some));

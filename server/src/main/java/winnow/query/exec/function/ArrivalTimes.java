@@ -7,6 +7,7 @@ import winnow.base.row.LongColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Stamp;
+import winnow.cluster.ledger.Timeline;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 
@@ -14,23 +15,29 @@ import winnow.query.plan.Expr;
 final class ArrivalTimes implements Kernel {
   static final String NAME = "arrival_time";
 
+  /** For checks: no row up to this one arrived later, though the clocks may have gone back. */
+  private static final String LATEST = "latest arrival";
+
   private final LongFunction<@Nullable Stamp> stamps;
   private final long watermark;
 
   /** See {@link DecisiveTimes}. */
   private final boolean decisive;
 
+  private final boolean latest;
+
   /** Neighbouring rows mostly share a stamp. */
   private @Nullable Stamp last;
 
   private ArrivalTimes(Expr.Call call, CallContext context) {
     this.decisive = DecisiveTimes.isMarked(call);
+    this.latest = call.function().equals(LATEST);
     this.stamps = context.stamps();
     this.watermark = context.bindings().watermark();
   }
 
   static void define(Library library) {
-    library.factory(NAME + "(int8) timestamptz", ArrivalTimes::new);
+    library.factory(NAME + " / " + LATEST + "(int8) timestamptz", ArrivalTimes::new);
   }
 
   @Override
@@ -42,13 +49,19 @@ final class ArrivalTimes implements Kernel {
     for (int row = 0; row < rows; row++) {
       boolean given = absent == null || !absent[row];
       Stamp stamp = given ? stampOf(seqs[row]) : null;
-      nulls[row] = stamp == null || stamp.isBlind();
+      long millis = stamp == null ? Timeline.UNKNOWN_TIME : millisOf(stamp);
+      nulls[row] = millis == Timeline.UNKNOWN_TIME;
       if (decisive && given && nulls[row]) {
         throw unknown(seqs[row]);
       }
-      micros[row] = stamp == null ? 0 : stamp.firstMillis() * 1000;
+      micros[row] = nulls[row] ? 0 : millis * 1000;
     }
     return new LongColumn(micros, nulls, rows);
+  }
+
+  private long millisOf(Stamp stamp) {
+    long millis = stamp.arrivalMillis();
+    return latest && millis != Timeline.UNKNOWN_TIME ? Math.max(millis, stamp.firstMillis()) : millis;
   }
 
   private static WinnowException unknown(long seq) {
