@@ -26,7 +26,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | B6 | [`keys.*` forgot losers of an open period, and changed its past](keys-forget-open-losers.md) | Mended | |
 | B7 | [A failed pipeline kept its debit without the credit](pipeline-keeps-its-first-rows.md) | Mended | |
 | B8 | [After a rename, the listed query of a view of the latest rows gave other sums](listed-view-of-latest-stale.md) | Mended | |
-| B9 | [Repeated times that no leader saw](repeated-times-unseen.md) | Shown to have no fix | Clocks that go back while all voters are stopped |
+| B9 | [Repeated times that no leader saw](repeated-times-unseen.md) | Mended | Clocks that go back while all voters' machines reboot are a stated limit. |
 | B9 | [One watermark gave two answers after a name was given again](reused-names.md) | Tried and failed | Names and columns from before an upgrade |
 | B10 | [`expired_rows` and `forgotten_rows` left out spent keys after a restore](restored-counts-omit-spent-keys.md)<br>[The console's count of differing resends ignored expiry, and gave a false all-clear](console-ignores-expiry.md) | Mended | |
 | C1 | [With one dead or hung disk of three, a restarted leader never served](sick-voter-blocks-a-restart.md)<br>[A starting node deleted other nodes' restart notes](restart-notes-deleted.md)<br>[A restarted voter waits for a witness that died at the same moment](witness-dies-during-a-restart.md) | Mended in part | A first witness that dies at the same moment. No fix. |
@@ -85,7 +85,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended in part | A lost `DROP TABLE`. Not tried. |
 | New | [A body without line ends was acknowledged as a header](stripped-body-taken-for-a-header.md) | Mended | |
 | New | [`winnow load` stored a German `1.250` between tabs as 1.25](thousands-between-tabs.md) | Mended | A column with a point in every number is a stated limit |
-| New | [After the clocks were ahead, times are unknown until they get there again](times-unknown-after-clocks-were-ahead.md) | Tried and failed | A fix is left to try. |
+| New | [After the clocks were ahead, rows had no time, and reports left them out](times-unknown-after-clocks-were-ahead.md) | Mended | `as_of` and `retention` wait until the clocks have caught up. |
 | New | [A whole restore showed forgotten keys again at the backup's watermark](restore-revives-forgotten-keys.md) | Mended in part | The read is refused, where the old cluster answered. Not tried. |
 | New | [Parquet's and Avro's times of day became different texts](parquet-time-of-day-spelling.md) | Mended in part | Keys that are stored in the old spelling. No fix. |
 | New | [A standby whose view was replaced refuses a whole restore](standby-with-a-replaced-view.md) | Tried and failed | |

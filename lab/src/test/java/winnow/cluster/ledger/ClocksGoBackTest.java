@@ -83,7 +83,7 @@ class ClocksGoBackTest {
     clocksOffMillis = 0;
     world.runFor(1_000);
     Map<Long, Range<Long>> written = new HashMap<>();
-    for (int row = 0; row < 500; row++, world.runFor(row % 7 * 20)) {
+    for (int row = 0; row < 500; row++, world.runFor(row % 7 * 20L)) {
       long sentMillis = world.nowMillis();
       written.put(writeRow(), Range.closed(sentMillis - 270, world.nowMillis() + 20));
     }
@@ -401,7 +401,8 @@ class ClocksGoBackTest {
             new Class<?>[] {Host.class},
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "wallMillis" -> host.wallMillis() + (wrong.contains(host.id()) ? clocksOffMillis : 0);
+                  case "wallMillis" ->
+                      host.wallMillis() + (wrong.contains(host.id()) ? clocksOffMillis : 0);
                   case "uptime" -> Optional.of(new Uptime("boot " + boots, world.nowMillis()));
                   default -> method.invoke(host, arguments);
                 });

@@ -92,7 +92,8 @@ class WrongClockTest {
             "SELECT count(*) FROM fills WHERE id = 2 AND arrival_time(_seq) < current_date + 2");
     assertThat(timed).as("rows with a time").isOne();
 
-    // Their times make no row older: the clock is now behind its last stamp, and then 10 days ahead.
+    // Their times make no row older: the clock is now behind its last stamp, and then 10 days
+    // ahead.
     ahead = Duration.ofDays(10);
     Pause.millis(SEVERAL_LOOKS_MILLIS);
     execute(db, "INSERT INTO fills SELECT * FROM fills");

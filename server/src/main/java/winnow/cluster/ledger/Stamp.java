@@ -5,7 +5,8 @@ package winnow.cluster.ledger;
  * one stamp to the next, nothing that they know falls.
  *
  * @param firstSeq with {@code endSeq}, the rows that they numbered, which may be none
- * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND}, {@link #LOST} or what {@link #blindAt} gives
+ * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND}, {@link #LOST} or
+ *     what {@link #blindAt} gives
  * @param joint whether no read may end among the rows, since that could split a statement or a
  *     transaction. They are then of one round.
  */
@@ -59,7 +60,9 @@ public record Stamp(
 
   /** As a cluster below level 3 can hold it. */
   public Stamp withoutTimeIfBlind() {
-    return isTimedBlind() ? new Stamp(firstMillis, lastMillis, firstSeq, endSeq, BLIND, joint) : this;
+    return isTimedBlind()
+        ? new Stamp(firstMillis, lastMillis, firstSeq, endSeq, BLIND, joint)
+        : this;
   }
 
   /** Whether a later stamp's rows may be said to have arrived when this one's did. */

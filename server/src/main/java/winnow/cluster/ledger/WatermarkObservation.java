@@ -7,7 +7,8 @@ package winnow.cluster.ledger;
  * @param sinceMillis the time of day at which the leader first had this watermark
  * @param nowMillis may be {@link Timeline#UNKNOWN_TIME}, and the other times then mean nothing
  * @param stoodMillis until when the leader knows that live reads had the last stamped watermark
- * @param clockMillis the time of day, even where {@code nowMillis} is unknown because the clocks have gone back. It is 0 if there is none, and below level 3.
+ * @param clockMillis the time of day, even where {@code nowMillis} is unknown because the clocks
+ *     have gone back. It is 0 if there is none, and below level 3.
  */
 public record WatermarkObservation(
     long watermark, long sinceMillis, long nowMillis, long stoodMillis, long clockMillis) {

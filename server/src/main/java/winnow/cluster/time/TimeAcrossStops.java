@@ -38,7 +38,8 @@ final class TimeAcrossStops {
     this.host = host;
     file = new BackgroundFile<>(host, "ledger/uptime", FORMAT);
     start = host.uptime().map(now -> new Uptime(now.boot(), now.millis() - host.nowMillis()));
-    beforeStop = start.flatMap(up -> file.read().filter(r -> r.boot.equals(up.boot()))).orElse(null);
+    beforeStop =
+        start.flatMap(up -> file.read().filter(r -> r.boot.equals(up.boot()))).orElse(null);
   }
 
   /**

@@ -49,7 +49,9 @@ final class WatermarkObserver {
   private long stampMillis() {
     LedgerState state = ledger.state();
     long millis = time.millis();
-    return RepeatCheck.hasCome(state, millis) || state.timeline().isCatchingUpAt(millis) ? Timeline.UNKNOWN_TIME : millis;
+    return RepeatCheck.hasCome(state, millis) || state.timeline().isCatchingUpAt(millis)
+        ? Timeline.UNKNOWN_TIME
+        : millis;
   }
 
   /** Called from the loop. */
@@ -76,8 +78,11 @@ final class WatermarkObserver {
     long stoodMillis =
         !first.watched ? Long.MIN_VALUE : first == last ? sinceMillis : time.at(first.atMillis);
     long clockMillis =
-        ledger.state().releases().level() < Stamp.TIMED_BLIND_LEVEL ? 0 : Math.max(0, time.millis());
-    return new WatermarkObservation(last.watermark, sinceMillis, nowMillis, stoodMillis, clockMillis);
+        ledger.state().releases().level() < Stamp.TIMED_BLIND_LEVEL
+            ? 0
+            : Math.max(0, time.millis());
+    return new WatermarkObservation(
+        last.watermark, sinceMillis, nowMillis, stoodMillis, clockMillis);
   }
 
   private synchronized void observe(LedgerState state) {

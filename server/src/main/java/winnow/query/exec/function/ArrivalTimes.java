@@ -61,7 +61,9 @@ final class ArrivalTimes implements Kernel {
 
   private long millisOf(Stamp stamp) {
     long millis = stamp.arrivalMillis();
-    return latest && millis != Timeline.UNKNOWN_TIME ? Math.max(millis, stamp.firstMillis()) : millis;
+    return latest && millis != Timeline.UNKNOWN_TIME
+        ? Math.max(millis, stamp.firstMillis())
+        : millis;
   }
 
   private static WinnowException unknown(long seq) {
