@@ -51,7 +51,7 @@ One node may replay an entry of 0.5.0 that another has in a snapshot, and whethe
 | An entry that converts the catalog | Until it commits, every reader would have to know both forms. |
 | **Replay by the old rules, and read the objects anew from the texts** | The objects are a function of the old state, with ids hashed from names. The first new change drops the texts. The old rules stay, frozen, in `cluster/ledger/old`. |
 
-Changes from before 0.6.0 have no recorded past: a column that 0.5.0 added counts as having always been there.
+Changes from before 0.6.0 have no recorded past: [the past of the tables that they changed is refused](old-tables.md).
 
 ## Tests
 

@@ -6,12 +6,11 @@
 
 **Cause.** `ParquetColumn` used `LocalTime.toString`, and `WholeType` the ISO formatter.
 
-**Fix.** A load refuses such a Parquet column for a key, before it stores anything, until `--time-of-day` says which spelling the table has. `full` is Avro's, from the same code. `short` is the old one.
+**Fix.** The table has one spelling for its keys, which every format uses. For a new table it is Avro's. For [an old one](../old-tables.md), such a key is refused until an admin states it.
+The fix of 0.7.0 only had each Parquet load choose by `--time-of-day`, so Avro's `14:30:00` still passed a stored `14:30`.
 
 **Not chosen.** To change the spelling unasked would make a plain resend of an old file count twice. To ask the table which spelling it has would need a right to read it and a scan of all its keys, and two first loads could race.
 
-**Cost.** Each such load needs the option. Outside a key the old spelling stays the default.
+**Why it must be stated.** Take two tables: 0.6.0 filled one from Parquet, and the other from CSV in which `14:30` and `14:30:00` are different ids. They hold the same bytes, and the next row `14:30:00` must lose in one and win in the other.
 
-**Still open.** Keys that are stored as `14:30` stay so, and do not exclude Avro's `14:30:00`. Take two tables: 0.6.0 filled one from Parquet, and the other from CSV in which `14:30` and `14:30:00` are different ids. They hold the same bytes, and the next row `14:30:00` must lose in one and win in the other.
-
-**Tests.** `KeySpellingsTest.parquetsTimeOfDay…`, and `anOldKeyFromParquet…` as a known bug.
+**Tests.** `KeySpellingsTest` and `OldFactsTest`.

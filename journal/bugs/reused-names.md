@@ -11,18 +11,16 @@ rows showed as empty once it was renamed.
 **Fix.** [The catalog keeps what each name has meant](../catalog-past.md). The fix of 0.5.0 only marked each name that was given again, and refused its past.
 
 **Format.** An old entry must replay as it first did, or a node that reads it from the log would differ from one that has it in a snapshot. So names
-that were given again before 0.5.0 have no mark.
-`UpgradedRowsTest.aNameThat040GaveAgain…` is expected to fail.
-It also shows that a column which was added before 0.6.0 [counts as having always been there](../catalog-past.md).
+that were given again before 0.5.0 have no mark. Nor has a column that was added before 0.6.0.
+The past of just those tables and views is [refused, by the log of changes](../old-tables.md) (`UpgradedRowsTest`).
 
 **Why the old answer cannot come back.** Those changes took no sequence number. In the test's folder, 2 is the watermark both before and after the change, so 0.4.0 itself gave it two answers.
 And take one history in which `amount` was renamed and added again, and another in which the column had its new name from the start and `amount` was only added. The catalog and the rows are the same, but `sum(amount)` was 12 in the first and an error in the second.
 Only the texts in `sys.changes` can differ. They have a node's time and no watermark, and are kept for 10,000 statements.
 
-**Failed attempt: refusing that past.** The ledger knows neither which names changed nor where 0.6.0 began. So FINALIZE noted how far rows were numbered, and `as_of` below that was refused, as was any past before FINALIZE.
+**Failed attempt: refusing every table's past.** The ledger knows neither which names changed nor where 0.6.0 began. So FINALIZE noted how far rows were numbered, and `as_of` below that was refused, as was any past before FINALIZE.
 The test's query was refused once a row had come. Until then it gave NULL as before, since its watermark was still the present one.
 `ReleasedDataTest.theViewsAndTimesOf040ReadAsBefore` failed: every table lost its whole past, changed or not, against the promise that old data opens with its past answers.
-Without the refusal, such a name keeps the meaning that the old release last gave it. That was judged the smaller harm.
 
 **Test.** `PastNamesTest`.
 

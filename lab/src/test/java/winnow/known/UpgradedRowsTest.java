@@ -12,7 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
+import static winnow.lab.cluster.Sql.number;
 import winnow.lab.cluster.ProcessCluster;
 
 @Timeout(120)
@@ -47,12 +47,35 @@ class UpgradedRowsTest {
   void aNameThat040GaveAgainHasOneAnswer(@TempDir Path dir) throws Exception {
     try (ProcessCluster node = startFrom040(dir);
         Connection db = node.connect(0)) {
+      execute(db, "CREATE TABLE later (id int PRIMARY KEY)");
+      execute(db, "INSERT INTO later VALUES (1)");
       execute(db, "SET winnow.as_of = 2");
-      String sum = "SELECT sum(amount) FROM t";
-      KnownBug.shows(
-          "the old sum", () -> assertThat(rows(db, sum)).as("the old sum").containsExactly("12"));
-      String[] values = rows(db, "TABLE t").getFirst().split("\\|", -1);
-      KnownBug.shows("the old columns", () -> assertThat(values).as("the old columns").hasSize(3));
+      assertThat(rows(db, "TABLE later")).isEmpty();
+      requireRefused(db, "SELECT sum(amount) FROM t");
+      requireRefused(db, "TABLE t");
+
+      execute(db, "RESET winnow.as_of");
+      execute(db, "ALTER CLUSTER FINALIZE UPGRADE");
+      execute(db, "INSERT INTO later VALUES (2)");
+      long since = number(db, "SELECT watermark()");
+      execute(db, "INSERT INTO later VALUES (3)");
+      execute(db, "SET winnow.as_of = " + since);
+      assertThat(rows(db, "TABLE t")).hasSize(2);
+      execute(db, "SET winnow.as_of = 2");
+      requireRefused(db, "TABLE t");
+
+      execute(db, "RESET winnow.as_of");
+      execute(db, "ALTER TABLE t SET (names_since = 2)");
+      execute(db, "SET winnow.as_of = 2");
+      assertThat(rows(db, "TABLE t")).hasSize(2);
+      execute(db, "SET winnow.as_of = 0");
+      requireRefused(db, "TABLE t");
     }
+  }
+
+  private static void requireRefused(Connection db, String query) {
+    assertThatThrownBy(() -> rows(db, query))
+        .hasMessageContaining("names_since")
+        .hasFieldOrPropertyWithValue("SQLState", "22023");
   }
 }

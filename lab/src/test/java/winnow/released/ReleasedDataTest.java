@@ -1,5 +1,6 @@
 package winnow.released;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.released.ReleasedFiles.BACKUPS;
 import static winnow.released.ReleasedFiles.RELEASED;
@@ -102,7 +103,7 @@ class ReleasedDataTest {
     }
   }
 
-  /** Its view took a name again, which this version would have refused to do without a row. */
+  /** Its view took a name again, and no record says at which watermark. */
   @Test
   @Timeout(120)
   void theViewsAndTimesOf040ReadAsBefore() throws Exception {
@@ -113,7 +114,9 @@ class ReleasedDataTest {
       assertThat(Sql.number(connection, "SELECT count(arrival_time(_seq)) FROM raw.kept"))
           .isEqualTo(2700);
       Sql.execute(connection, "SET winnow.as_of = 1200");
-      assertThat(Sql.rows(connection, "TABLE late")).containsExactly("0");
+      assertThatThrownBy(() -> Sql.rows(connection, "TABLE late"))
+          .hasMessageContaining("another meaning");
+      assertThat(Sql.rows(connection, "TABLE many_keys")).isEmpty();
     }
   }
 

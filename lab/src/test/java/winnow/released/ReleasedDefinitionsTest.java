@@ -133,11 +133,13 @@ class ReleasedDefinitionsTest {
       long early =
           Sql.number(connection, "SELECT max(_seq) + 1 FROM " + prefix + "_moved WHERE id < 3");
       Sql.execute(connection, "SET winnow.as_of = " + early);
-      admin.gives("SELECT balance FROM @_moved", "10", "20");
       if (archive.equals(OF_050)) {
+        admin.refuses("SELECT balance FROM @_moved", "22023");
+        admin.gives("SELECT total FROM @_rows", "10", "20");
         admin.refuses("SELECT total FROM @_moved", "22023");
         admin.refuses("TABLE @_first", "22023");
       } else {
+        admin.gives("SELECT balance FROM @_moved", "10", "20");
         admin.gives("SELECT total FROM @_moved", "10", "20");
         admin.gives("TABLE @_first", "1|10", "2|20");
       }

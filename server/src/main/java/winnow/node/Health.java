@@ -1,5 +1,6 @@
 package winnow.node;
 
+import winnow.door.session.upgraded.OldTables;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,6 +178,9 @@ final class Health {
       if (seq != null) {
         alarms.add(
             "verdicts of %s are in doubt from row %d".formatted(name(table.id(), shown), seq));
+      }
+      if (new OldTables(state).holdsRetention(table)) {
+        alarms.add(OldTables.retentionAlarm(name(table.id(), shown)));
       }
     }
     LifetimeRules.clockAlarm(state.catalog()).ifPresent(alarms::add);

@@ -1,5 +1,7 @@
 package winnow.node;
 
+import winnow.door.message.TimeSpelling;
+import winnow.door.session.upgraded.OldTables;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -182,7 +184,10 @@ final class SysTables {
             .number("precision", c -> c.field().type().precision())
             .number("scale", c -> c.field().type().scale())
             .flag("not_null", c -> c.field().notNull() || c.table.key().contains(c.index))
-            .number("key_position", c -> c.table.key().indexOf(c.index) + 1),
+            .number("key_position", c -> c.table.key().indexOf(c.index) + 1)
+            .text(
+                "time_of_day",
+                c -> c.table.key().contains(c.index) ? TimeSpelling.of(new OldTables(ledger.state()).withSpelling(c.table)).word() : ""),
         new Listing<>("roles", state -> state.catalog().roles().all())
             .text("name", StoredRole::name)
             .text(

@@ -12,7 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import winnow.base.wire.ClusterLevel;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -49,10 +49,21 @@ class BackupBeforeFinalizingTest {
       execute(db, "CREATE TABLE loaded (id int PRIMARY KEY, note text)");
       execute(db, "INSERT INTO loaded SELECT g, repeat('n', 40) FROM generate_series(1, 900000) g");
       long end = number(db, "SELECT max(_seq) FROM loaded");
-      execute(db, "ALTER TABLE loaded EXPIRE BEFORE " + end);
-      long left = number(db, "SELECT count(*) FROM loaded");
-      KnownBug.shows(
-          "rows of the load", () -> assertThat(left).as("rows of the load").isEqualTo(900_000));
+      String expire = "ALTER TABLE loaded EXPIRE BEFORE " + end;
+      assertThatThrownBy(() -> execute(db, expire)).hasMessageContaining("split_old_loads");
+      execute(db, "ALTER TABLE kept EXPIRE BEFORE 1200");
+
+      execute(db, "ALTER CLUSTER FINALIZE UPGRADE");
+      assertThatThrownBy(() -> execute(db, expire)).hasMessageContaining("split_old_loads");
+      assertThat(number(db, "SELECT count(*) FROM loaded")).isEqualTo(900_000);
+
+      execute(db, "ALTER TABLE loaded SET (retention = '900 years')");
+      String alarmed = "SELECT count(*) FROM sys.coverage WHERE alarms LIKE '%retention of loaded%'";
+      assertThat(number(db, alarmed)).isOne();
+      execute(db, "ALTER TABLE loaded SET (split_old_loads = on)");
+      assertThat(number(db, alarmed)).isZero();
+      execute(db, expire);
+      assertThat(number(db, "SELECT count(*) FROM loaded")).isLessThan(900_000);
     }
   }
 

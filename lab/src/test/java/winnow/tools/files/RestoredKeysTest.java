@@ -1,5 +1,12 @@
 package winnow.tools.files;
 
+import winnow.door.session.backup.BackupCut;
+import winnow.cluster.ledger.catalog.CatalogItem;
+import winnow.cluster.ledger.ForgottenStubs;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.TreeMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
@@ -87,6 +94,37 @@ class RestoredKeysTest {
     restore();
 
     assertThat(answer(KEYS, watermark)).isIn("2", REFUSED);
+  }
+
+  /**
+   * The cut is made into what 0.6.0 wrote. Its nodes noted nothing of forgotten keys, and its
+   * command passed on what later nodes noted without checking the folder against it.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupThat060DidNotCheckGivesNoOtherKeys(boolean byItsNodes) throws Exception {
+    backUp();
+    spendThrough(1);
+    execute(db, "INSERT INTO t VALUES (2)");
+    long watermark = number(db, "SELECT watermark()");
+    backUp();
+    BackupManifest saved = BackupManifest.read(dir.resolve("backup"));
+    BackupCut cut = saved.cut();
+    long table = cut.tables().getFirst().id();
+    Map<String, String> properties = new TreeMap<>(cut.properties());
+    properties.remove(ForgottenStubs.wholeFromProperty(table));
+    if (!byItsNodes) {
+      properties.put(ForgottenStubs.wholeFromProperty(table), "1");
+      properties.put(ForgottenStubs.atCutProperty(table), "1");
+    }
+    BackupCut unchecked =
+        new BackupCut(cut.cluster(), cut.watermark(), cut.tables(), properties, cut.hasPasswords(), cut.subscriptions(), cut.stampPages(), cut.laterStamps(),
+            cut.items().stream().filter(item -> !(item instanceof CatalogItem.OfOldRows)).toList());
+    saved.finished(unchecked, saved.times()).write(dir.resolve("backup"));
+    restore();
+
+    assertThat(answer(KEYS, watermark)).isEqualTo(REFUSED);
+    assertThat(answer(KEYS + " WHERE day >= 2", watermark)).isEqualTo("2");
   }
 
   private void spendThrough(int day) throws SQLException {

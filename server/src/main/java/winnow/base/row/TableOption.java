@@ -10,7 +10,10 @@ public enum TableOption {
   RETENTION,
   EXPIRE_AFTER_BACKUP,
   CLOSE_COLUMN,
-  CLOSE_AFTER;
+  CLOSE_AFTER,
+  TIME_OF_DAY,
+  SPLIT_OLD_LOADS,
+  NAMES_SINCE;
 
   private final String sqlName = name().toLowerCase(Locale.ROOT);
 
@@ -27,6 +30,11 @@ public enum TableOption {
   /** Whether only CREATE TABLE can give it, since a change would change past answers. */
   public boolean isFixed() {
     return this == VERSION_COLUMN || this == CANCEL_COLUMN;
+  }
+
+  /** Whether it states what an earlier release did not record. 0.7.0 cannot list such a table. */
+  public boolean isFact() {
+    return this == TIME_OF_DAY || this == SPLIT_OLD_LOADS || this == NAMES_SINCE;
   }
 
   public static @Nullable TableOption named(String sqlName) {

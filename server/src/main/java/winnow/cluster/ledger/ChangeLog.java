@@ -39,6 +39,11 @@ public final class ChangeLog {
     return lines;
   }
 
+  /** Whether no line has had to make room. */
+  public static boolean isWhole(Catalog catalog) {
+    return lastNumber(catalog) <= MAX_LINES;
+  }
+
   public static Catalog without(Catalog catalog) {
     return catalog.withProperties(
         catalog.properties().minusAll(catalog.properties(PREFIX).keySet()));

@@ -221,4 +221,20 @@ public record Extents(
     HolderSet set = plus(sets.get(holders), holders, sums);
     return set.sums().segments() == 0 ? sets.minus(holders) : sets.plus(set.holders(), set);
   }
+
+  /**
+   * A bound on how many of a table's rows and stubs are numbered in {@code [from, to)}. A segment
+   * that reaches into the range counts whole, and so does the archive.
+   */
+  public long mostRows(long table, long from, long to) {
+    Archive archive = archiveOf(table);
+    long rows = archive.search(all -> all.overlaps(from, to)).isEmpty() ? 0 : archive.sums().rows();
+    for (Frozen segment : frozenOf(table).overlapping(from, to)) {
+      rows += segment.rows();
+    }
+    for (Extent log : unfrozen().values()) {
+      rows += log.table() == table ? log.seqs().rowsBelow(to) - log.seqs().rowsBelow(from) : 0;
+    }
+    return rows;
+  }
 }

@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import winnow.cluster.ledger.catalog.OldRows;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -35,9 +36,29 @@ public record ForgottenStubs(
     return freedAt(state, table, Long.MAX_VALUE).extents();
   }
 
-  /** The first watermark at which a table still has all the stubs that it showed. */
+  /**
+   * The first watermark at which a table still has just the stubs that it showed. That lies above
+   * any restored backup that 0.6.0 may have made, which did not check its keys: its nodes noted no
+   * such watermark, and its command left the {@link #atCutProperty} in place.
+   */
   public static long wholeFrom(Catalog catalog, long table) {
-    return Long.parseLong(catalog.properties().getOrDefault(wholeFromProperty(table), "0"));
+    long noted = Long.parseLong(catalog.properties().getOrDefault(wholeFromProperty(table), "0"));
+    if (noted > 0 && !catalog.properties().containsKey(atCutProperty(table))) {
+      return noted;
+    }
+    OldRows old = catalog.objects().past().oldRows();
+    return Restoration.gaps(catalog).stream()
+        .filter(gap -> old == null || gap.saved() <= old.below())
+        .mapToLong(gap -> gap.saved() + 1)
+        .reduce(noted, Math::max);
+  }
+
+  /**
+   * In a backup's cut, says how many of a table's rows {@code keys.*} no longer showed at the cut. The command of
+   * 0.6.0 would refuse a field for it.
+   */
+  public static String atCutProperty(long table) {
+    return "table/" + table + "/forgotten-at-cut";
   }
 
   public static String wholeFromProperty(long table) {

@@ -1,5 +1,8 @@
 package winnow.cluster.ledger;
 
+import winnow.cluster.ledger.old.OldCatalog;
+import winnow.cluster.ledger.catalog.CatalogPast;
+import winnow.cluster.ledger.catalog.OldRows;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -41,7 +44,18 @@ public sealed interface ReleaseCommand extends Command {
             "not all nodes run a release of level " + level + ": " + behind + " do not",
             "Upgrade or retire them. sys.nodes shows each node's release.");
       }
-      return state.with(known.at(level));
+      LedgerState raised = state.with(known.at(level));
+      if (known.level() >= OldRows.LEVEL || level < OldRows.LEVEL) {
+        return raised;
+      }
+      // Level 1 has noted no span for the large transactions that are still showing.
+      long numbered = state.order().numbered();
+      for (Remainder showing : state.order().backlog().values()) {
+        raised = Backlog.begun(raised, showing, numbered - 1);
+      }
+      Catalog catalog = OldCatalog.converted(raised.catalog());
+      CatalogPast past = catalog.objects().past().with(OldRows.inferred(state, numbered));
+      return raised.with(catalog.with(catalog.objects().with(past)));
     }
   }
 }

@@ -106,6 +106,11 @@ public final class Restoration {
         .toList();
   }
 
+  /** The watermark of the latest backup that this cluster descends from, or 0. */
+  public static long savedWatermark(Catalog catalog) {
+    return gaps(catalog).stream().mapToLong(Gap::saved).max().orElse(0);
+  }
+
   /** Null unless only the cluster that a backup came from can have had this watermark. */
   public static @Nullable Gap gapAround(Catalog catalog, long watermark) {
     for (Gap gap : gaps(catalog)) {

@@ -166,6 +166,12 @@ public final class Stamps {
     return known == null ? 0 : known.watermark();
   }
 
+  /** How far rows can have been numbered by a time. No read then had a higher watermark. */
+  public long numberedBy(LedgerState state, long millis) {
+    Stamp later = find(state.timeline(), one -> one.firstMillis() > millis).after;
+    return later == null ? state.order().numbered() : later.firstSeq();
+  }
+
   /** The last time that was stamped up to this one, or else this one. */
   long lastTimeBy(Timeline timeline, long millis) {
     Stamp last = find(timeline, one -> one.lastMillis() > millis).before;

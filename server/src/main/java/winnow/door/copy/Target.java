@@ -108,6 +108,13 @@ public final class Target {
     return new Target(verb, table, names, saved, rounds, keys, closed);
   }
 
+  /** For the same table with other options. */
+  public Target describedAs(Table described) {
+    return described.equals(table)
+        ? this
+        : new Target(verb, described, names(), saved, rounds, keys, closed);
+  }
+
   /** Refuses the rows of a closed period early, while their lines are known. */
   public Target refusing(ClosedPeriod period) {
     return period.equals(closed)

@@ -85,7 +85,7 @@ final class Delivery {
             reader.columns(),
             target -> {
               try {
-                return checked(messages, target);
+                return checked(messages, session.withSpelling(target));
               } catch (WinnowException error) {
                 // Neither a full node nor a registry that is away is the message's fault.
                 if (error.state().equals(SqlState.OUT_OF_MEMORY)

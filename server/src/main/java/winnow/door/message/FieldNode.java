@@ -59,6 +59,10 @@ public final class FieldNode {
   /** In the root, what the rows so far have shown. */
   final QuotedNumbers quotedNumbers = new QuotedNumbers();
 
+  /** In the root, that of the table's key. */
+  TimeSpelling keyTimes = TimeSpelling.FULL;
+
+  private List<Integer> keySlots = List.of();
   private final ExpectedColumns expected;
   private ToIntFunction<String> slotByName = _ -> -1;
   private Set<Integer> mappedSlots = Set.of();
@@ -93,6 +97,8 @@ public final class FieldNode {
               int column = table.indexOf(CopyReader.columnFor(table, name));
               return column >= 0 || strict ? column : names.find(name);
             });
+    root.keySlots = table.key();
+    root.keyTimes = TimeSpelling.of(table);
     FieldNode rest = root.at(mapping.rest());
     rest.hasTable = true;
     for (int slot = 0; slot < table.fields().size(); slot++) {
@@ -260,6 +266,11 @@ public final class FieldNode {
 
   public List<Integer> slots() {
     return Ints.asList(slots);
+  }
+
+  /** In the root: whether a field's value goes into the table's key. */
+  public boolean fillsKey(FieldNode field) {
+    return field.slots().stream().anyMatch(keySlots::contains);
   }
 
   public boolean isTested() {

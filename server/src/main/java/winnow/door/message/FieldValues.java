@@ -280,6 +280,10 @@ public final class FieldValues {
     put(field, bytes, 0, bytes.length, Held.TEXT);
   }
 
+  TimeSpelling spellingOf(FieldNode field) {
+    return root.fillsKey(field) ? root.keyTimes : TimeSpelling.FULL;
+  }
+
   void putLong(FieldNode field, long value) {
     text.putDecimal(value, 1);
     end(field, Held.NUMBER);

@@ -103,9 +103,4 @@ public final class ValueText {
     out.put(before);
     out.putDecimal(value, digits);
   }
-
-  /** Always with seconds, and with no more of their decimals than it needs. */
-  public static String timeOfDay(LocalTime time) {
-    return DateTimeFormatter.ISO_LOCAL_TIME.format(time);
-  }
 }

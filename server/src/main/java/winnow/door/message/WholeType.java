@@ -58,7 +58,7 @@ interface WholeType {
       if (nanos < 0 || nanos > LocalTime.MAX.toNanoOfDay()) {
         throw FieldValues.invalid(field.path + " is no time of day");
       }
-      into.putText(field, ValueText.timeOfDay(LocalTime.ofNanoOfDay(nanos)));
+      into.putText(field, into.spellingOf(field).write(LocalTime.ofNanoOfDay(nanos)));
     };
   }
 }

@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import winnow.door.session.upgraded.OldTables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -447,6 +448,11 @@ public final class Session implements AutoCloseable {
           transaction.lastTarget().note(found);
           return new Target(verb, found, columns).refusing(catalog.closedOf(found.id()));
         });
+  }
+
+  /** For a format that has times of day: its table says how keys spell them, if that is known. */
+  public Target withSpelling(Target target) {
+    return target.describedAs(new OldTables(node.ledger().state()).withSpelling(target.table()));
   }
 
   /** Whether {@link #target} would give the same for this name now. */

@@ -1,5 +1,6 @@
 package winnow.door.session;
 
+import winnow.door.session.upgraded.OldNames;
 import com.google.common.collect.Maps;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -193,6 +194,9 @@ public final class SessionQuery {
       plannedKeys = keys;
     }
     Access access = requireRights(state);
+    if (point != null && point.chosen()) {
+      new OldNames(real, node.stamps()).requireKnown(watermark, plan.relations(), plan.reached());
+    }
     if (point != null) {
       refuseOwnRows();
       transaction.noteRead(plan.tables(), watermark);

@@ -1,5 +1,8 @@
 package winnow.tools.files;
 
+import winnow.cluster.ledger.catalog.RenumberedRows;
+import winnow.cluster.ledger.catalog.OldRows;
+import winnow.door.message.TimeSpelling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -61,11 +64,11 @@ record BackupTable(
     if (manifest != null && cut != null) {
       Catalog catalog = cut.catalog();
       for (Table table : cut.tables()) {
-        all.add(of(manifest, table, false, cut.watermark(), catalog.closedOf(table.id())));
+        all.add(of(manifest, spelled(table, manifest, catalog), false, cut.watermark(), catalog.closedOf(table.id())));
       }
       for (BackupManifest.Dropped gone : manifest.dropped()) {
         ClosedPeriod closed = Objects.requireNonNullElse(gone.closed(), ClosedPeriod.NONE);
-        all.add(of(manifest, gone.table(), true, gone.watermark(), closed));
+        all.add(of(manifest, spelled(gone.table(), manifest, catalog), true, gone.watermark(), closed));
       }
     }
     if (old != null) {
@@ -74,7 +77,7 @@ record BackupTable(
           boolean dropped = saved.dropped || cut != null;
           all.add(
               new BackupTable(
-                  saved.table,
+                  withUnknownSpelling(saved.table),
                   dropped,
                   old.watermark,
                   false,
@@ -88,6 +91,21 @@ record BackupTable(
     }
     all.sort(Comparator.comparingLong(saved -> saved.table.id()));
     return all;
+  }
+
+  /** Rows that are numbered anew no longer show that they are old. */
+  private static Table spelled(Table table, BackupManifest manifest, Catalog saved) {
+    OldRows old = saved.objects().past().oldRows();
+    boolean isNew =
+        old != null
+            && !RenumberedRows.isOld(saved, table.id())
+            && manifest.parts().stream()
+                .noneMatch(part -> part.table() == table.id() && part.rows() > 0 && part.from() < old.below());
+    return isNew ? table : withUnknownSpelling(table);
+  }
+
+  private static Table withUnknownSpelling(Table table) {
+    return TimeSpelling.isUnstatedIn(table) ? TimeSpelling.UNKNOWN.statedIn(table) : table;
   }
 
   private static BackupTable of(

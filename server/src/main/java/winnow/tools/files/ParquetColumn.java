@@ -1,5 +1,6 @@
 package winnow.tools.files;
 
+import winnow.door.message.TimeSpelling;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.hardwood.metadata.LogicalType;
@@ -42,12 +43,12 @@ final class ParquetColumn {
 
   private final int place;
   private final LegacyCalendar calendar;
-  private final boolean fullTimes;
+  private final TimeSpelling times;
   private final boolean isBytes;
   private final Printer printer;
 
-  ParquetColumn(ColumnSchema schema, SchemaNode root, LegacyCalendar calendar, boolean fullTimes) {
-    this.fullTimes = fullTimes;
+  ParquetColumn(ColumnSchema schema, SchemaNode root, LegacyCalendar calendar, TimeSpelling times) {
+    this.times = times;
     this.schema = schema;
     this.calendar = calendar;
     List<Integer> places = new ArrayList<>();
@@ -80,10 +81,6 @@ final class ParquetColumn {
 
   String name() {
     return String.join(".", path());
-  }
-
-  boolean isTimeOfDay() {
-    return schema.logicalType() instanceof LogicalType.TimeType;
   }
 
   private static Type typeOf(ColumnSchema column) {
@@ -150,7 +147,7 @@ final class ParquetColumn {
       case LocalDate day -> ValueText.date(calendar.date(day).toEpochDay(), out);
       case LocalDateTime time -> writeTime(time, false, out);
       case Instant time -> writeTime(calendar.time(time, legacyTime), true, out);
-      case LocalTime time when fullTimes -> out.putText(ValueText.timeOfDay(time));
+      case LocalTime time -> out.putText(times.write(time));
       case PqInterval(long months, long days, long millis) ->
           out.putText(months + " months " + days + " days " + millis + " milliseconds");
       case Object plain -> out.putText(plain.toString());

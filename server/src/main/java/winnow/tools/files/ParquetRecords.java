@@ -1,5 +1,7 @@
 package winnow.tools.files;
 
+import dev.hardwood.metadata.LogicalType;
+import winnow.door.message.TimeSpelling;
 import com.google.common.collect.Iterables;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.CompressionCodec;
@@ -86,10 +88,7 @@ final class ParquetRecords implements Records {
           table == null
               ? FieldNode.root(mapping, List.copyOf(mapping.columns().keySet())::indexOf)
               : FieldNode.root(mapping, table);
-      this.columns = readableColumns(reading, root);
-      if (table != null && reading.timeOfDay == null) {
-        refuseTimesOfDayIn(table.key(), root);
-      }
+      this.columns = readableColumns(reading, root, table);
       if (reader.getFileMetaData().rowGroups().stream()
           .flatMap(group -> group.columns().stream())
           .anyMatch(chunk -> chunk.metaData().codec() == CompressionCodec.BROTLI)) {
@@ -123,21 +122,25 @@ final class ParquetRecords implements Records {
     }
   }
 
-  /** Tables have such keys in both spellings, and a resend in the other one would count twice. */
-  private void refuseTimesOfDayIn(List<Integer> key, FieldNode root) {
-    for (ParquetColumn column : columns) {
-      if (column.isTimeOfDay() && root.at(column.path()).slots().stream().anyMatch(key::contains)) {
-        throw Problems.of(
-            "its column \""
-                + column.name()
-                + "\" is a time of day, which a key could spell 14:30:00 or 14:30",
-            "Say --time-of-day short if the table has such keys from Parquet and 0.6.0 or earlier. Otherwise say --time-of-day full, which agrees with Avro and Kafka.");
-      }
+  /** {@code --time-of-day} can state what a table does not know of its keys, but not overrule it. */
+  private static TimeSpelling spelling(Reading reading, @Nullable Table keyed, String column) {
+    TimeSpelling asked =
+        reading.timeOfDay == Reading.TimeOfDay.FULL ? TimeSpelling.FULL : TimeSpelling.SHORT;
+    TimeSpelling own = keyed == null ? asked : TimeSpelling.of(keyed);
+    if (reading.timeOfDay == null || own == asked) {
+      return own;
+    } else if (own == TimeSpelling.UNKNOWN) {
+      return asked;
     }
+    throw Problems.of(
+        "its column \"%s\" is a time of day, and the table's keys have the %s spelling"
+            .formatted(column, own.word()),
+        "Leave out --time-of-day. If they have the other one, say so first: ALTER TABLE ... SET (time_of_day = %s)."
+            .formatted(asked.word()));
   }
 
   /** The flat ones, and those in the groups that a map looks into. */
-  private List<ParquetColumn> readableColumns(Reading reading, FieldNode root) {
+  private List<ParquetColumn> readableColumns(Reading reading, FieldNode root, @Nullable Table table) {
     LegacyCalendar calendar =
         LegacyCalendar.of(
             reader.getFileMetaData().keyValueMetadata(),
@@ -157,12 +160,14 @@ final class ParquetRecords implements Records {
         field = field.child(name);
       }
       if (depth == path.size() && column.maxRepetitionLevel() == 0) {
+        boolean isKeyTime =
+            column.logicalType() instanceof LogicalType.TimeType && root.fillsKey(field);
         readable.add(
             new ParquetColumn(
                 column,
                 reader.getFileSchema().getRootNode(),
                 calendar,
-                reading.timeOfDay == Reading.TimeOfDay.FULL));
+                spelling(reading, isKeyTime ? table : null, String.join(".", path))));
       } else if (!reading.skipsUnknownFields() || field.isWanted()) {
         throw Problems.of(
             "its column \"" + String.join(".", path.subList(0, depth)) + "\" is nested or repeated",

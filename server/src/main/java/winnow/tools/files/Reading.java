@@ -159,7 +159,7 @@ public final class Reading {
   @Option(
       names = "--time-of-day",
       paramLabel = "full|short",
-      description = "Writes Parquet's as 14:30:00, like Avro's, or as 14:30. A key needs it.")
+      description = "Writes Parquet's as 14:30:00 or as 14:30. Default: as the table's keys do, and elsewhere 14:30.")
   @Nullable TimeOfDay timeOfDay;
 
   @Option(

@@ -1,5 +1,7 @@
 package winnow.tools.files;
 
+import java.util.Locale;
+import winnow.door.message.TimeSpelling;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -23,7 +25,7 @@ import winnow.base.value.Identifiers;
 
 /** Tables' definitions, as a client reads and writes them. */
 final class Schema {
-  private record Column(long table, String tableName, Field field, int keyPosition) {}
+  private record Column(long table, String tableName, Field field, int keyPosition, String timeOfDay) {}
 
   private Schema() {}
 
@@ -47,8 +49,11 @@ final class Schema {
     Type type =
         new Type(kind(row.getInt("type_oid")), row.getInt("precision"), row.getInt("scale"));
     Field field = new Field(row.getString("name"), type, row.getBoolean("not_null"));
+    // Nodes of 0.7.0 have the watermark in its place.
+    int last = row.findColumn("key_position") + 1;
+    boolean tells = row.getMetaData().getColumnName(last).equals(TableOption.TIME_OF_DAY.sqlName());
     return new Column(
-        row.getLong("table_id"), row.getString("table_name"), field, row.getInt("key_position"));
+        row.getLong("table_id"), row.getString("table_name"), field, row.getInt("key_position"), tells ? row.getString(last) : TimeSpelling.UNKNOWN.word());
   }
 
   private static Kind kind(int oid) {
@@ -63,8 +68,10 @@ final class Schema {
             .sorted(Comparator.comparingInt(i -> columns.get(i).keyPosition()))
             .toList();
     Column first = columns.getFirst();
+    Map<String, String> options =
+        key.isEmpty() ? Map.of() : Map.of(TableOption.TIME_OF_DAY.sqlName(), columns.get(key.getFirst()).timeOfDay());
     return new Table(
-        first.table(), first.tableName(), columns.stream().map(Column::field).toList(), key);
+        first.table(), first.tableName(), columns.stream().map(Column::field).toList(), key, options);
   }
 
   /** A try whose answer was lost may have made it already. */

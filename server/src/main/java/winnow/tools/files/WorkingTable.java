@@ -1,5 +1,7 @@
 package winnow.tools.files;
 
+import java.util.ArrayList;
+import winnow.cluster.ledger.catalog.OldRows;
 import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -146,14 +148,22 @@ final class WorkingTable {
     }
     close(open, saved.closed());
     Client.execute(open, BackupCalls.of("restore_note", name, origin));
-    Client.execute(open, keptOptions() + renaming(name, finalName));
+    Client.execute(open, keptOptions(open) + renaming(name, finalName));
   }
 
   /** They come with the name, since expire_after_backup would stop another try's expiry of keys. */
-  private String keptOptions() {
+  private String keptOptions(Connection open) throws SQLException {
+    List<TableOption> kept =
+        new ArrayList<>(List.of(TableOption.EXPIRE_AFTER_BACKUP, TableOption.CLOSE_COLUMN));
+    // Below that level, the spelling of every restored table is unknown.
+    if (saved.table().option(TableOption.TIME_OF_DAY) != null
+        && Client.query(open, "SELECT level FROM sys.coverage", row -> row.getInt(1)).getFirst()
+            >= OldRows.LEVEL) {
+      kept.add(TableOption.TIME_OF_DAY);
+    }
     StringJoiner options =
         new StringJoiner(", ", "ALTER TABLE " + name + " SET (", "); ").setEmptyValue("");
-    for (TableOption option : List.of(TableOption.EXPIRE_AFTER_BACKUP, TableOption.CLOSE_COLUMN)) {
+    for (TableOption option : kept) {
       String value = saved.table().shownOptions().get(option.sqlName());
       if (value != null) {
         options.add(option.sqlName() + " = " + Client.literal(value));

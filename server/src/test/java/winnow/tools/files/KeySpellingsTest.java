@@ -14,14 +14,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
+import winnow.base.row.Table;
+import winnow.door.message.TimeSpelling;
+import java.util.Comparator;
+import com.google.common.base.Splitter;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import static winnow.door.message.TimeSpelling.FULL;
+import static winnow.door.message.TimeSpelling.SHORT;
+import static winnow.door.message.TimeSpelling.UNKNOWN;
 import winnow.base.row.Type;
-import winnow.door.message.ValueText;
 
 /** What a load sends for values that have more than one spelling. */
 class KeySpellingsTest {
   /** Past the first rows, which are read in another way than the rest. */
   private static final int MANY = 12_000;
+
+  @TempDir Path folder;
 
   @ParameterizedTest
   @ValueSource(strings = {"%s,x", "{\"k\":\"%s\",\"v\":\"x\"}"})
@@ -44,33 +56,63 @@ class KeySpellingsTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "--map at=at", "--map venue=at,at=at", "--where at=14:30"})
   void parquetsTimeOfDayIsRefusedInAKeyUntilItsSpellingIsStated(String options) {
-    assertThatThrownBy(() -> timesOfDay(options, "at", "venue"))
+    assertThatThrownBy(() -> ofParquet(keyed(UNKNOWN), options))
         .hasMessageContaining("14:30:00 or 14:30");
   }
 
   @Test
-  void parquetsTimeOfDayIsSpelledAsAvrosIs() throws Exception {
-    assertThat(timesOfDay("--time-of-day full", "at", "venue").getFirst())
-        .isEqualTo("XLON|14:30:00");
+  void theOptionStatesAnUnknownSpellingAndOverrulesNone() throws Exception {
+    assertThat(ofParquet(keyed(UNKNOWN), "--time-of-day full")).isEqualTo("XLON|14:30:00");
+    assertThat(ofParquet(keyed(UNKNOWN), "--time-of-day short")).isEqualTo("XLON|14:30");
+    assertThatThrownBy(() -> ofParquet(keyed(FULL), "--time-of-day short"))
+        .hasMessageContaining("have the full spelling");
   }
 
   @Test
-  void parquetsTimeOfDayKeepsItsOldSpellingIfAskedAndOutsideTheKey() throws Exception {
-    assertThat(timesOfDay("--time-of-day short", "at", "venue").getFirst()).isEqualTo("XLON|14:30");
-    assertThat(timesOfDay("", "venue", "at").getFirst()).isEqualTo("XLON|14:30");
+  void parquetsTimeOfDayIsSpelledAsAvrosIs() throws Exception {
+    Table made = SmallFiles.named(Type.TEXT, "at", "venue");
+    assertThat(ofParquet(made, "")).isEqualTo(ofAvro(made)).isEqualTo("XLON|14:30:00");
+  }
+
+  @Test
+  void outsideTheKeyEachFormatKeepsItsSpelling() throws Exception {
+    Table table = UNKNOWN.statedIn(SmallFiles.named(Type.TEXT, "venue", "at"));
+    assertThat(ofParquet(table, "")).isEqualTo("XLON|14:30");
+    assertThat(ofAvro(table)).isEqualTo("XLON|14:30:00");
   }
 
   @Test
   void anOldKeyFromParquetExcludesItsResendAsAvro() throws Exception {
-    String stored = timesOfDay("--time-of-day short", "at", "venue").getFirst();
-    String ofAvro = ValueText.timeOfDay(LocalTime.of(14, 30));
-
-    KnownBug.shows("14:30:00", () -> assertThat(stored).isEqualTo("XLON|" + ofAvro));
+    assertThatThrownBy(() -> ofAvro(keyed(UNKNOWN))).hasMessageContaining("14:30:00 or 14:30");
+    assertThat(ofAvro(keyed(SHORT))).isEqualTo(ofParquet(keyed(SHORT), "")).isEqualTo("XLON|14:30");
   }
 
-  /** pyarrow wrote the file, with a column of {@code time64}. The first column is the key. */
-  private List<String> timesOfDay(String options, String... columns) throws Exception {
+  private static Table keyed(TimeSpelling spelling) {
+    return spelling.statedIn(SmallFiles.named(Type.TEXT, "at", "venue"));
+  }
+
+  /** pyarrow wrote the file, with a column of {@code time64}. */
+  private String ofParquet(Table table, String options) throws Exception {
     Path file = Path.of(Resources.getResource(getClass(), "times-of-day.parquet").toURI());
-    return DryRuns.rows(SmallFiles.named(Type.TEXT, columns), options, file);
+    return DryRuns.rows(table, options, file).getFirst();
+  }
+
+  private String ofAvro(Table table) throws Exception {
+    Schema schema =
+        new Schema.Parser()
+            .parse(
+                """
+                {"type": "record", "name": "r", "fields": [{"name": "venue", "type": "string"},
+                  {"name": "at", "type": {"type": "int", "logicalType": "time-millis"}}]}
+                """);
+    GenericRecord row = new GenericData.Record(schema);
+    row.put("venue", "XLON");
+    row.put("at", LocalTime.of(14, 30).toSecondOfDay() * 1000);
+    Path file = folder.resolve("times.avro");
+    try (var writer = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>(schema))) {
+      writer.create(schema, file.toFile()).append(row);
+    }
+    List<String> rows = DryRuns.rows(table, "", file);
+    return String.join("|", Splitter.on('|').splitToStream(rows.getFirst()).sorted(Comparator.reverseOrder()).toList());
   }
 }

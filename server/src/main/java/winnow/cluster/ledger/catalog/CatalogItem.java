@@ -71,6 +71,13 @@ public sealed interface CatalogItem {
     }
   }
 
+  record OfOldRows(OldRows rows) implements CatalogItem {
+    @Override
+    public CatalogItem withIds(LongUnaryOperator newId) {
+      return this;
+    }
+  }
+
   record LastChange(long watermark) implements CatalogItem {
     @Override
     public CatalogItem withIds(LongUnaryOperator newId) {

@@ -32,6 +32,9 @@ public record CatalogObjects(
     past.names().byName().forEach((name, all) -> items.add(new CatalogItem.OfName(name, all)));
     past.relations().forEach((id, own) -> items.add(new CatalogItem.OfRelation(id, own)));
     lifetimes.forEach((id, own) -> items.add(new CatalogItem.OfLifetime(id, own)));
+    if (past.oldRows() != null) {
+      items.add(new CatalogItem.OfOldRows(past.oldRows()));
+    }
     items.add(new CatalogItem.LastChange(past.lastChange()));
     return items;
   }
@@ -55,6 +58,7 @@ public record CatalogObjects(
       case CatalogItem.OfName one -> with(past.with(past.names().with(one.name(), one.meanings())));
       case CatalogItem.OfRelation one -> with(past.with(one.id(), one.past()));
       case CatalogItem.OfLifetime one -> with(one.table(), one.lifetime());
+      case CatalogItem.OfOldRows one -> with(past.with(one.rows()));
       case CatalogItem.LastChange one -> with(past.changedAt(one.watermark()));
     };
   }

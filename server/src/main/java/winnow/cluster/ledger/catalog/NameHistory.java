@@ -37,6 +37,11 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
     return of(name).stream().anyMatch(meaning -> meaning.target == target);
   }
 
+  /** How often a change that took a number has given the name to one of these targets. */
+  public long timesGiven(String name, LongPredicate targets) {
+    return of(name).stream().filter(one -> one.from > 0 && targets.test(one.target)).count();
+  }
+
   public boolean hasGivenAnyAfter(long watermark) {
     return byName.values().stream().flatMap(List::stream).anyMatch(one -> one.from > watermark);
   }

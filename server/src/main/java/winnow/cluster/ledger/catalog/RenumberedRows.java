@@ -1,5 +1,6 @@
 package winnow.cluster.ledger.catalog;
 
+import winnow.cluster.ledger.Catalog;
 import java.util.Map;
 
 /**
@@ -11,6 +12,13 @@ public final class RenumberedRows {
 
   public static String endProperty(long table) {
     return "table/" + table + "/renumbered_below";
+  }
+
+  /** Whether the table was restored before that could pass on what is unknown of its rows. */
+  public static boolean isOld(Catalog catalog, long table) {
+    String end = catalog.properties().get(endProperty(table));
+    OldRows kept = catalog.objects().past().oldRows();
+    return end != null && (kept == null || Long.parseLong(end) <= kept.notedAt());
   }
 
   /** The number itself, or the highest below it that is known to split no transaction. */

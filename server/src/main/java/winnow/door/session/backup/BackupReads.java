@@ -74,7 +74,7 @@ final class BackupReads {
     Map<Long, Long> losers = losersOfClosed(state, tables);
     for (long table : losers.keySet()) {
       long forgotten = saved.extents().archiveOf(table).removed().rows();
-      properties.put(CountedCut.forgottenProperty(table), Long.toString(forgotten));
+      properties.put(ForgottenStubs.atCutProperty(table), Long.toString(forgotten));
     }
     return new CountedCut(
         new BackupCut(

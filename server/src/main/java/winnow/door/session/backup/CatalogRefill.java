@@ -1,5 +1,6 @@
 package winnow.door.session.backup;
 
+import winnow.cluster.ledger.catalog.OldRows;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -94,9 +95,13 @@ public final class CatalogRefill {
         properties.entrySet(),
         property -> property.getKey().length() + property.getValue().length(),
         some -> new RestorationCommand.Define(backup, ImmutableMap.copyOf(some)));
+    List<CatalogItem> items = new ArrayList<>(RestoredIds.items(backup, saved, now, keptRoles));
+    if (saved.objects().past().oldRows() == null && now.objects().past().oldRows() != null) {
+      items.add(new CatalogItem.OfOldRows(OldRows.allBelow(cut.watermark())));
+    }
     inEntries(
         ledger,
-        RestoredIds.items(backup, saved, now, keptRoles),
+        items,
         item -> Codec.encode(CatalogItem.class, item).length,
         some -> new RestorationCommand.AddItems(backup, some));
   }

@@ -26,14 +26,6 @@ public record CountedCut(BackupCut cut, Map<Long, Long> rows, Map<Long, Long> lo
   public static final Envelope<CountedCut> FORMAT =
       new Envelope<>("counted backup cut", 2, CountedCut.class);
 
-  /**
-   * Says how many of a table's rows {@code keys.*} no longer showed at the cut. The command of
-   * 0.6.0 would refuse a field for it.
-   */
-  static String forgottenProperty(long table) {
-    return "table/" + table + "/forgotten-at-cut";
-  }
-
   public CountedCut without(Predicate<Table> unwanted) {
     return new CountedCut(cut.without(unwanted), rows, losers);
   }
@@ -68,7 +60,7 @@ public record CountedCut(BackupCut cut, Map<Long, Long> rows, Map<Long, Long> lo
           }
           long missing = rows.getOrDefault(table, 0L) - savedRows.applyAsLong(table);
           properties.putAll(unsaved(table, missing, lifetime, before.get(table)).properties(table));
-          String forgotten = properties.remove(forgottenProperty(table));
+          String forgotten = properties.remove(ForgottenStubs.atCutProperty(table));
           if ((forgotten != null && Long.parseLong(forgotten) != missing)
               || ForgottenStubs.wholeFrom(later, table) > cut.watermark()) {
             properties.put(

@@ -1,5 +1,6 @@
 package winnow.door.session.definition;
 
+import winnow.door.session.upgraded.OldTables;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ record Expiry(Sessions node, CatalogEdit edit) {
       note("table \"%s\" has no rows below %d, skipping".formatted(table.name(), seq));
       return;
     }
+    new OldTables(state).requireWholeLoads(table, seq);
     LifetimeCommand.Expire expire = command(state, table, seq);
     expire.apply(state);
     edit.add(expire);

@@ -1,5 +1,6 @@
 package winnow.door.session.definition;
 
+import winnow.door.session.upgraded.OldTables;
 import com.google.common.collect.Lists;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -179,7 +180,8 @@ public final class LifetimeRules {
       LoadPause.ask(node.ledger());
     }
     long seq = Expiry.betweenTransactions(node, state, table, due);
-    if (seq > Math.max(lifetime.floor().seq(), reached.getOrDefault(table.id(), 0L))) {
+    if (seq > Math.max(lifetime.floor().seq(), reached.getOrDefault(table.id(), 0L))
+        && !new OldTables(state).maySplitLoad(table, seq)) {
       commit(edit -> new Expiry(node, edit).unlessEmpty(table, seq, retention));
       reached.put(table.id(), seq);
     }

@@ -1,5 +1,8 @@
 package winnow.door.session.definition;
 
+import winnow.door.message.TimeSpelling;
+import winnow.base.wire.ClusterLevel;
+import winnow.cluster.ledger.catalog.OldRows;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -56,23 +59,43 @@ final class TableOptionRules {
   }
 
   private static String storedValue(Table table, TableOption option, String value) {
+    if (option.isFact() && ClusterLevel.current() < OldRows.LEVEL) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          option.sqlName() + " cannot be set while nodes may go back to an earlier release",
+          "Run " + OldRows.FINALIZE + " first.");
+    }
     return switch (option) {
       case VERSION_COLUMN, CANCEL_COLUMN, CLOSE_COLUMN -> position(table, option, value);
       case RETENTION, CLOSE_AFTER -> {
         KeptTime.parse(option, value);
         yield value;
       }
-      case EXPIRE_AFTER_BACKUP -> onOrOff(option, value);
+      case EXPIRE_AFTER_BACKUP, SPLIT_OLD_LOADS -> onOrOff(option, value);
+      case TIME_OF_DAY ->
+          Stream.of(TimeSpelling.values())
+              .map(TimeSpelling::word)
+              .filter(value::equalsIgnoreCase)
+              .findAny()
+              .orElseThrow(() -> invalid(option, "full, short or unknown"));
+      case NAMES_SINCE -> {
+        if (!value.matches("[0-9]{1,18}")) {
+          throw invalid(option, "a watermark");
+        }
+        yield value;
+      }
     };
+  }
+
+  private static WinnowException invalid(TableOption option, String allowed) {
+    return new WinnowException(SqlState.INVALID_PARAMETER, option.sqlName() + " must be " + allowed);
   }
 
   private static String onOrOff(TableOption option, String value) {
     return switch (value.toLowerCase(Locale.ROOT)) {
       case "on", "true", "yes", "1" -> "on";
       case "off", "false", "no", "0" -> "off";
-      default ->
-          throw new WinnowException(
-              SqlState.INVALID_PARAMETER, option.sqlName() + " must be on or off");
+      default -> throw invalid(option, "on or off");
     };
   }
 
