@@ -11,7 +11,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | A1 | [Rows were acknowledged with all their copies in one site](rows-acknowledged-in-one-site.md) | Mended | |
 | A2 | [Ten seconds of a wrong clock expired a table, and closed the next nine months](wrong-clock-expires-a-table.md) | Mended | |
 | A3 | [Rows expired that the archive lacked, despite `expire_after_backup`](rows-expire-for-another-folder.md)<br>[`restore --table` dropped `expire_after_backup`](table-restore-drops-backup-guard.md)<br>[A backup lacked rows and keys that were there when it began](rows-freed-under-a-backup.md)<br>[After `restore --table`, `latest` showed a version that had been amended](restored-latest-shows-amended-version.md) | Mended | |
-| A4 | [A backup, an export or a floor kept a part of one transaction](backup-or-floor-splits-a-load.md) | Mended in part | A floor can split a load from before the upgrade was finalized. Tried and failed. |
+| A4 | [A backup, an export or a floor kept a part of one transaction](backup-or-floor-splits-a-load.md) | Mended in part | Among up to 200,000 rows from before 0.7.0, a load with very long keys or with `winnow.atomic` off can be split. |
 | A5 | [A copy that a later transaction swapped in hid acknowledged rows](later-swap-hides-rows.md) | Mended | |
 | A6 | [A resumed `restore --table` lost keys, stored rows twice and reported success](resumed-table-restore-loses-keys.md) | Mended | |
 | A7 | [RETIRE gave up the last sound copy of a segment](retire-trusts-the-page-cache.md) | Mended | |
@@ -27,7 +27,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | B7 | [A failed pipeline kept its debit without the credit](pipeline-keeps-its-first-rows.md) | Mended | |
 | B8 | [After a rename, the listed query of a view of the latest rows gave other sums](listed-view-of-latest-stale.md) | Mended | |
 | B9 | [Repeated times that no leader saw](repeated-times-unseen.md) | Mended | Clocks that go back while all voters' machines reboot are a stated limit. |
-| B9 | [One watermark gave two answers after a name was given again](reused-names.md) | Tried and failed | Names and columns from before an upgrade |
+| B9 | [One watermark gave two answers after a name was given again](reused-names.md) | Mended | |
 | B10 | [`expired_rows` and `forgotten_rows` left out spent keys after a restore](restored-counts-omit-spent-keys.md)<br>[The console's count of differing resends ignored expiry, and gave a false all-clear](console-ignores-expiry.md) | Mended | |
 | C1 | [With one dead or hung disk of three, a restarted leader never served](sick-voter-blocks-a-restart.md)<br>[A starting node deleted other nodes' restart notes](restart-notes-deleted.md)<br>[A restarted voter waits for a witness that died at the same moment](witness-dies-during-a-restart.md) | Mended in part | A first witness that dies at the same moment. No fix. |
 | C2 | [Repair filled the disks](repair-fills-the-disks.md)<br>[The rewrite after DROP TABLE filled the disks](drop-table-fills-the-disks.md)<br>[Full disks stopped the expiry that would have freed them](full-disks-stop-expiry.md)<br>[Full disks raised no alarm](full-disks-raise-no-alarm.md)<br>[Keys filled a node that took no more rows](keys-fill-a-full-node.md)<br>[Freezing for an expiry on full disks](freezing-fills-the-disks.md) | Mended in part | A log that is larger than the free space. Not tried. |
@@ -87,7 +87,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [`winnow load` stored a German `1.250` between tabs as 1.25](thousands-between-tabs.md) | Mended | A column with a point in every number is a stated limit |
 | New | [After the clocks were ahead, rows had no time, and reports left them out](times-unknown-after-clocks-were-ahead.md) | Mended | `as_of` and `retention` wait until the clocks have caught up. |
 | New | [A whole restore showed forgotten keys again at the backup's watermark](restore-revives-forgotten-keys.md) | Mended in part | The read is refused, where the old cluster answered. Not tried. |
-| New | [Parquet's and Avro's times of day became different texts](parquet-time-of-day-spelling.md) | Mended in part | Keys that are stored in the old spelling. No fix. |
+| New | [Parquet's and Avro's times of day became different texts](parquet-time-of-day-spelling.md) | Mended | |
 | New | [A standby whose view was replaced refuses a whole restore](standby-with-a-replaced-view.md) | Tried and failed | |
 | New | [A filter on arrival turned off the check of an expired position](arrival-filter-excuses-a-position.md) | Mended | |
 | New | [`verify` called a sound table wrong if it was renamed during the audit](audit-loses-a-renamed-table.md) | Mended | |

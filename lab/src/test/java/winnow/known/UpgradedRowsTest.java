@@ -3,6 +3,7 @@ package winnow.known;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 
 import java.nio.file.Path;
@@ -12,7 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static winnow.lab.cluster.Sql.number;
 import winnow.lab.cluster.ProcessCluster;
 
 @Timeout(120)

@@ -49,7 +49,8 @@ class OldFactsTest {
       execute(db, "CREATE TABLE small (id int PRIMARY KEY)");
       long[] cutOffs = new long[3];
       for (int i = 0; i < cutOffs.length; i++) {
-        execute(db, "INSERT INTO small SELECT %d + generate_series(1, 90000)".formatted(90_000 * i));
+        execute(
+            db, "INSERT INTO small SELECT %d + generate_series(1, 90000)".formatted(90_000 * i));
         cutOffs[i] = number(db, "SELECT watermark()");
       }
       assertThat(spelling(db, "kept")).isEqualTo("full");
@@ -91,7 +92,8 @@ class OldFactsTest {
   }
 
   private static String spelling(Connection db, String table) throws SQLException {
-    String query = "SELECT time_of_day FROM sys.columns WHERE table_name = '%s' AND key_position = 1";
+    String query =
+        "SELECT time_of_day FROM sys.columns WHERE table_name = '%s' AND key_position = 1";
     return rows(db, query.formatted(table)).getFirst();
   }
 }

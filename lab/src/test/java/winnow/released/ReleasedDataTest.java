@@ -1,7 +1,7 @@
 package winnow.released;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.released.ReleasedFiles.BACKUPS;
 import static winnow.released.ReleasedFiles.RELEASED;
 

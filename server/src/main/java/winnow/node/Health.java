@@ -1,6 +1,5 @@
 package winnow.node;
 
-import winnow.door.session.upgraded.OldTables;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +20,7 @@ import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.overlay.ZoneRule;
 import winnow.door.session.definition.LifetimeRules;
+import winnow.door.session.upgraded.OldTables;
 import winnow.node.Lookout.Outlook;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.rows.repair.Redundancy;

@@ -1,7 +1,5 @@
 package winnow.node;
 
-import winnow.door.message.TimeSpelling;
-import winnow.door.session.upgraded.OldTables;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -36,6 +34,8 @@ import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.cluster.ledger.catalog.UnsavedKeys;
+import winnow.door.message.TimeSpelling;
+import winnow.door.session.upgraded.OldTables;
 import winnow.node.Health.Coverage;
 import winnow.query.sql.catalog.SystemTable;
 
@@ -187,7 +187,11 @@ final class SysTables {
             .number("key_position", c -> c.table.key().indexOf(c.index) + 1)
             .text(
                 "time_of_day",
-                c -> c.table.key().contains(c.index) ? TimeSpelling.of(new OldTables(ledger.state()).withSpelling(c.table)).word() : ""),
+                c ->
+                    c.table.key().contains(c.index)
+                        ? TimeSpelling.of(new OldTables(ledger.state()).withSpelling(c.table))
+                            .word()
+                        : ""),
         new Listing<>("roles", state -> state.catalog().roles().all())
             .text("name", StoredRole::name)
             .text(

@@ -60,7 +60,9 @@ class OldKeySpellingTest {
   private static boolean anyWaits(ProcessCluster cluster) throws Exception {
     for (int node = 0; node < cluster.nodes(); node++) {
       try (Connection db = cluster.connect(node)) {
-        if (rows(db, "SELECT this_node FROM sys.subscriptions").toString().contains("time_of_day")) {
+        if (rows(db, "SELECT this_node FROM sys.subscriptions")
+            .toString()
+            .contains("time_of_day")) {
           return true;
         }
       }

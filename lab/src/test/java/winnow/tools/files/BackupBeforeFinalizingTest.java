@@ -1,6 +1,7 @@
 package winnow.tools.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 
@@ -12,7 +13,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import winnow.base.wire.ClusterLevel;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -58,7 +58,8 @@ class BackupBeforeFinalizingTest {
       assertThat(number(db, "SELECT count(*) FROM loaded")).isEqualTo(900_000);
 
       execute(db, "ALTER TABLE loaded SET (retention = '900 years')");
-      String alarmed = "SELECT count(*) FROM sys.coverage WHERE alarms LIKE '%retention of loaded%'";
+      String alarmed =
+          "SELECT count(*) FROM sys.coverage WHERE alarms LIKE '%retention of loaded%'";
       assertThat(number(db, alarmed)).isOne();
       execute(db, "ALTER TABLE loaded SET (split_old_loads = on)");
       assertThat(number(db, alarmed)).isZero();

@@ -1,12 +1,5 @@
 package winnow.tools.files;
 
-import winnow.door.session.backup.BackupCut;
-import winnow.cluster.ledger.catalog.CatalogItem;
-import winnow.cluster.ledger.ForgottenStubs;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.TreeMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
@@ -15,12 +8,19 @@ import static winnow.tools.files.Commands.NOWHERE;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
+import winnow.cluster.ledger.ForgottenStubs;
+import winnow.cluster.ledger.catalog.CatalogItem;
+import winnow.door.session.backup.BackupCut;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -118,7 +118,15 @@ class RestoredKeysTest {
       properties.put(ForgottenStubs.atCutProperty(table), "1");
     }
     BackupCut unchecked =
-        new BackupCut(cut.cluster(), cut.watermark(), cut.tables(), properties, cut.hasPasswords(), cut.subscriptions(), cut.stampPages(), cut.laterStamps(),
+        new BackupCut(
+            cut.cluster(),
+            cut.watermark(),
+            cut.tables(),
+            properties,
+            cut.hasPasswords(),
+            cut.subscriptions(),
+            cut.stampPages(),
+            cut.laterStamps(),
             cut.items().stream().filter(item -> !(item instanceof CatalogItem.OfOldRows)).toList());
     saved.finished(unchecked, saved.times()).write(dir.resolve("backup"));
     restore();

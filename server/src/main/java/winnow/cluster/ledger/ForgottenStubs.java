@@ -1,10 +1,10 @@
 package winnow.cluster.ledger;
 
-import winnow.cluster.ledger.catalog.OldRows;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.catalog.OldRows;
 
 /**
  * Stubs that reads no longer show from some watermark on. They stay for the reads of earlier ones
@@ -54,8 +54,8 @@ public record ForgottenStubs(
   }
 
   /**
-   * In a backup's cut, says how many of a table's rows {@code keys.*} no longer showed at the cut. The command of
-   * 0.6.0 would refuse a field for it.
+   * In a backup's cut, says how many of a table's rows {@code keys.*} no longer showed at the cut.
+   * The command of 0.6.0 would refuse a field for it.
    */
   public static String atCutProperty(long table) {
     return "table/" + table + "/forgotten-at-cut";

@@ -1,11 +1,11 @@
 package winnow.cluster.ledger;
 
-import winnow.cluster.ledger.old.OldCatalog;
-import winnow.cluster.ledger.catalog.CatalogPast;
-import winnow.cluster.ledger.catalog.OldRows;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.CatalogPast;
+import winnow.cluster.ledger.catalog.OldRows;
+import winnow.cluster.ledger.old.OldCatalog;
 
 /** The steps of an upgrade. */
 public sealed interface ReleaseCommand extends Command {

@@ -55,7 +55,8 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         if (!options.isEmpty()) {
           throw Exchange.badRequest("JSON rows do not take the options " + options.keySet());
         }
-        FieldRows rows = FieldRows.ofJson(exchange.body(), mapping, session.withSpelling(target), zone, memory);
+        FieldRows rows =
+            FieldRows.ofJson(exchange.body(), mapping, session.withSpelling(target), zone, memory);
         ifJson.accept(rows);
         yield allRows ? rows : new JsonTotals(rows, target.table());
       }

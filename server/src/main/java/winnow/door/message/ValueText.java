@@ -3,8 +3,6 @@ package winnow.door.message;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;

@@ -1,6 +1,5 @@
 package winnow.door.session;
 
-import winnow.door.session.upgraded.OldTables;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +35,7 @@ import winnow.door.session.role.SessionRole;
 import winnow.door.session.role.Verifier;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.Transaction;
+import winnow.door.session.upgraded.OldTables;
 import winnow.query.schedule.Priority;
 
 /**

@@ -1,6 +1,5 @@
 package winnow.door.session;
 
-import winnow.door.session.upgraded.OldNames;
 import com.google.common.collect.Maps;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import winnow.cluster.ledger.catalog.PastNames;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.Privilege;
 import winnow.door.session.transaction.Transaction;
+import winnow.door.session.upgraded.OldNames;
 import winnow.query.engine.QueryEngine;
 import winnow.query.engine.TableTail;
 

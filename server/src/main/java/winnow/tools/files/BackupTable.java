@@ -1,8 +1,5 @@
 package winnow.tools.files;
 
-import winnow.cluster.ledger.catalog.RenumberedRows;
-import winnow.cluster.ledger.catalog.OldRows;
-import winnow.door.message.TimeSpelling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -19,7 +16,10 @@ import winnow.base.row.TableOption;
 import winnow.base.wire.OldFormat;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.OldRows;
+import winnow.cluster.ledger.catalog.RenumberedRows;
 import winnow.cluster.ledger.catalog.UnsavedKeys;
+import winnow.door.message.TimeSpelling;
 import winnow.door.session.backup.BackupCut;
 
 /**
@@ -64,11 +64,18 @@ record BackupTable(
     if (manifest != null && cut != null) {
       Catalog catalog = cut.catalog();
       for (Table table : cut.tables()) {
-        all.add(of(manifest, spelled(table, manifest, catalog), false, cut.watermark(), catalog.closedOf(table.id())));
+        all.add(
+            of(
+                manifest,
+                spelled(table, manifest, catalog),
+                false,
+                cut.watermark(),
+                catalog.closedOf(table.id())));
       }
       for (BackupManifest.Dropped gone : manifest.dropped()) {
         ClosedPeriod closed = Objects.requireNonNullElse(gone.closed(), ClosedPeriod.NONE);
-        all.add(of(manifest, spelled(gone.table(), manifest, catalog), true, gone.watermark(), closed));
+        all.add(
+            of(manifest, spelled(gone.table(), manifest, catalog), true, gone.watermark(), closed));
       }
     }
     if (old != null) {
@@ -100,7 +107,9 @@ record BackupTable(
         old != null
             && !RenumberedRows.isOld(saved, table.id())
             && manifest.parts().stream()
-                .noneMatch(part -> part.table() == table.id() && part.rows() > 0 && part.from() < old.below());
+                .noneMatch(
+                    part ->
+                        part.table() == table.id() && part.rows() > 0 && part.from() < old.below());
     return isNew ? table : withUnknownSpelling(table);
   }
 

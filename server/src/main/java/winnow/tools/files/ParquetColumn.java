@@ -1,6 +1,5 @@
 package winnow.tools.files;
 
-import winnow.door.message.TimeSpelling;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.hardwood.metadata.LogicalType;
@@ -25,6 +24,7 @@ import winnow.base.value.ByteSink;
 import winnow.base.value.Bytes;
 import winnow.base.value.Texts;
 import winnow.door.message.Epoch;
+import winnow.door.message.TimeSpelling;
 import winnow.door.message.ValueText;
 
 /** A column of a Parquet file that lies in no list, and writes its values as text. */

@@ -1,10 +1,9 @@
 package winnow.tools.files;
 
-import dev.hardwood.metadata.LogicalType;
-import winnow.door.message.TimeSpelling;
 import com.google.common.collect.Iterables;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -26,6 +25,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.door.message.FieldNode;
 import winnow.door.message.Mapping;
+import winnow.door.message.TimeSpelling;
 import winnow.rows.segment.Rows;
 
 /** The rows of a Parquet file. A column inside a group has a name such as {@code cash.amount}. */
@@ -122,7 +122,9 @@ final class ParquetRecords implements Records {
     }
   }
 
-  /** {@code --time-of-day} can state what a table does not know of its keys, but not overrule it. */
+  /**
+   * {@code --time-of-day} can state what a table does not know of its keys, but not overrule it.
+   */
   private static TimeSpelling spelling(Reading reading, @Nullable Table keyed, String column) {
     TimeSpelling asked =
         reading.timeOfDay == Reading.TimeOfDay.FULL ? TimeSpelling.FULL : TimeSpelling.SHORT;
@@ -140,7 +142,8 @@ final class ParquetRecords implements Records {
   }
 
   /** The flat ones, and those in the groups that a map looks into. */
-  private List<ParquetColumn> readableColumns(Reading reading, FieldNode root, @Nullable Table table) {
+  private List<ParquetColumn> readableColumns(
+      Reading reading, FieldNode root, @Nullable Table table) {
     LegacyCalendar calendar =
         LegacyCalendar.of(
             reader.getFileMetaData().keyValueMetadata(),

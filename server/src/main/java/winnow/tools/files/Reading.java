@@ -159,7 +159,8 @@ public final class Reading {
   @Option(
       names = "--time-of-day",
       paramLabel = "full|short",
-      description = "Writes Parquet's as 14:30:00 or as 14:30. Default: as the table's keys do, and elsewhere 14:30.")
+      description =
+          "Writes Parquet's as 14:30:00 or as 14:30. Default: as the table's keys do, and elsewhere 14:30.")
   @Nullable TimeOfDay timeOfDay;
 
   @Option(

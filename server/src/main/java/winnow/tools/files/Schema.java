@@ -1,7 +1,5 @@
 package winnow.tools.files;
 
-import java.util.Locale;
-import winnow.door.message.TimeSpelling;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -22,10 +20,12 @@ import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.Type;
 import winnow.base.value.Identifiers;
+import winnow.door.message.TimeSpelling;
 
 /** Tables' definitions, as a client reads and writes them. */
 final class Schema {
-  private record Column(long table, String tableName, Field field, int keyPosition, String timeOfDay) {}
+  private record Column(
+      long table, String tableName, Field field, int keyPosition, String timeOfDay) {}
 
   private Schema() {}
 
@@ -53,7 +53,11 @@ final class Schema {
     int last = row.findColumn("key_position") + 1;
     boolean tells = row.getMetaData().getColumnName(last).equals(TableOption.TIME_OF_DAY.sqlName());
     return new Column(
-        row.getLong("table_id"), row.getString("table_name"), field, row.getInt("key_position"), tells ? row.getString(last) : TimeSpelling.UNKNOWN.word());
+        row.getLong("table_id"),
+        row.getString("table_name"),
+        field,
+        row.getInt("key_position"),
+        tells ? row.getString(last) : TimeSpelling.UNKNOWN.word());
   }
 
   private static Kind kind(int oid) {
@@ -69,9 +73,15 @@ final class Schema {
             .toList();
     Column first = columns.getFirst();
     Map<String, String> options =
-        key.isEmpty() ? Map.of() : Map.of(TableOption.TIME_OF_DAY.sqlName(), columns.get(key.getFirst()).timeOfDay());
+        key.isEmpty()
+            ? Map.of()
+            : Map.of(TableOption.TIME_OF_DAY.sqlName(), columns.get(key.getFirst()).timeOfDay());
     return new Table(
-        first.table(), first.tableName(), columns.stream().map(Column::field).toList(), key, options);
+        first.table(),
+        first.tableName(),
+        columns.stream().map(Column::field).toList(),
+        key,
+        options);
   }
 
   /** A try whose answer was lost may have made it already. */

@@ -1,7 +1,5 @@
 package winnow.tools.files;
 
-import java.util.ArrayList;
-import winnow.cluster.ledger.catalog.OldRows;
 import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -10,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -21,6 +20,7 @@ import winnow.base.row.TableOption;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.OldRows;
 import winnow.tools.files.BackupTable.Stored;
 
 /**

@@ -3,30 +3,30 @@ package winnow.tools.files;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.door.message.TimeSpelling.FULL;
+import static winnow.door.message.TimeSpelling.SHORT;
+import static winnow.door.message.TimeSpelling.UNKNOWN;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import winnow.base.row.Table;
-import winnow.door.message.TimeSpelling;
-import java.util.Comparator;
-import com.google.common.base.Splitter;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
-import static winnow.door.message.TimeSpelling.FULL;
-import static winnow.door.message.TimeSpelling.SHORT;
-import static winnow.door.message.TimeSpelling.UNKNOWN;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import winnow.base.row.Table;
 import winnow.base.row.Type;
+import winnow.door.message.TimeSpelling;
 
 /** What a load sends for values that have more than one spelling. */
 class KeySpellingsTest {
@@ -113,6 +113,8 @@ class KeySpellingsTest {
       writer.create(schema, file.toFile()).append(row);
     }
     List<String> rows = DryRuns.rows(table, "", file);
-    return String.join("|", Splitter.on('|').splitToStream(rows.getFirst()).sorted(Comparator.reverseOrder()).toList());
+    return String.join(
+        "|",
+        Splitter.on('|').splitToStream(rows.getFirst()).sorted(Comparator.reverseOrder()).toList());
   }
 }

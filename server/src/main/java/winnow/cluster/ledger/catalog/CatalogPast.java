@@ -13,8 +13,12 @@ import org.pcollections.TreePMap;
  * @param oldRows null below its level
  */
 public record CatalogPast(
-    long lastChange, NameHistory names, TreePMap<Long, RelationPast> relations, @Nullable OldRows oldRows) {
-  public static final CatalogPast NONE = new CatalogPast(0, NameHistory.NONE, TreePMap.empty(), null);
+    long lastChange,
+    NameHistory names,
+    TreePMap<Long, RelationPast> relations,
+    @Nullable OldRows oldRows) {
+  public static final CatalogPast NONE =
+      new CatalogPast(0, NameHistory.NONE, TreePMap.empty(), null);
 
   public RelationPast of(long relation) {
     return relations.getOrDefault(relation, RelationPast.NONE);
@@ -38,7 +42,8 @@ public record CatalogPast(
         names,
         changed.equals(RelationPast.NONE)
             ? relations.minus(relation)
-            : relations.plus(relation, changed), oldRows);
+            : relations.plus(relation, changed),
+        oldRows);
   }
 
   /** Whether it shows how a relation got its first name, and so has all of its past. */
@@ -51,7 +56,8 @@ public record CatalogPast(
         if (one.target() == relation && one.from() < firstFrom) {
           firstFrom = one.from();
           // What 0.5.0 marked is a first meaning that begins where the relation can first be read.
-          shown = firstFrom == 0 ? one.isOpen() : at > 0 || firstFrom != of(relation).firstWatermark();
+          shown =
+              firstFrom == 0 ? one.isOpen() : at > 0 || firstFrom != of(relation).firstWatermark();
         }
       }
     }

@@ -1,7 +1,7 @@
 package winnow.cluster.ledger.catalog;
 
-import winnow.cluster.ledger.Catalog;
 import java.util.Map;
+import winnow.cluster.ledger.Catalog;
 
 /**
  * The rows that the restore of one table has numbered anew. A backup does not say where their

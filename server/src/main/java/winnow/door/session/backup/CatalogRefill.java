@@ -1,6 +1,5 @@
 package winnow.door.session.backup;
 
-import winnow.cluster.ledger.catalog.OldRows;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -34,6 +33,7 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.catalog.CatalogItem;
+import winnow.cluster.ledger.catalog.OldRows;
 import winnow.cluster.time.CountedTime;
 import winnow.cluster.time.StampPage;
 

@@ -1,6 +1,5 @@
 package winnow.door.session.definition;
 
-import winnow.door.session.upgraded.OldTables;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,7 @@ import winnow.door.session.ExpiryCutOff;
 import winnow.door.session.Notice;
 import winnow.door.session.Sessions;
 import winnow.door.session.syntax.Statement;
+import winnow.door.session.upgraded.OldTables;
 import winnow.query.engine.QueryEngine;
 
 /** Raises a table's floor in a session's transaction. */

@@ -1,6 +1,5 @@
 package winnow.door.session.definition;
 
-import winnow.door.session.upgraded.OldTables;
 import com.google.common.collect.Lists;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -29,6 +28,7 @@ import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.cluster.time.CountedTime;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
+import winnow.door.session.upgraded.OldTables;
 
 /**
  * Has the leader apply the tables' retention and close_after as time passes, in transactions of its

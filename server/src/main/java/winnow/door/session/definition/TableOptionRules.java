@@ -1,8 +1,5 @@
 package winnow.door.session.definition;
 
-import winnow.door.message.TimeSpelling;
-import winnow.base.wire.ClusterLevel;
-import winnow.cluster.ledger.catalog.OldRows;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,9 +12,12 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.ClosingCommand;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.OldRows;
+import winnow.door.message.TimeSpelling;
 import winnow.query.sql.syntax.Tokens;
 
 /** Checks the options that a statement gives a table. */
@@ -88,7 +88,8 @@ final class TableOptionRules {
   }
 
   private static WinnowException invalid(TableOption option, String allowed) {
-    return new WinnowException(SqlState.INVALID_PARAMETER, option.sqlName() + " must be " + allowed);
+    return new WinnowException(
+        SqlState.INVALID_PARAMETER, option.sqlName() + " must be " + allowed);
   }
 
   private static String onOrOff(TableOption option, String value) {

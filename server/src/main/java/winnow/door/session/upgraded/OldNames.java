@@ -79,8 +79,10 @@ public record OldNames(LedgerState state, Stamps stamps) {
     CatalogPast past = catalog.objects().past();
     long millis =
         Math.max(
-            lastUnrecorded(story.columns, name -> past.of(id).columns().timesGiven(name, _ -> true)),
-            lastUnrecorded(story.reusedNames, name -> past.names().timesGiven(name, to -> to == id)));
+            lastUnrecorded(
+                story.columns, name -> past.of(id).columns().timesGiven(name, _ -> true)),
+            lastUnrecorded(
+                story.reusedNames, name -> past.names().timesGiven(name, to -> to == id)));
     if (past.of(id).firstWatermark() == 0) {
       millis = Math.max(millis, story.replacedMillis);
     }
@@ -88,8 +90,7 @@ public record OldNames(LedgerState state, Stamps stamps) {
     if (!ChangeLog.isWhole(catalog)) {
       millis = Math.max(millis, ChangeLog.lines(catalog).getFirst().millis());
     }
-    long last =
-        millis == 0 ? -1 : stamps.numberedBy(state, millis + MARGIN_MILLIS);
+    long last = millis == 0 ? -1 : stamps.numberedBy(state, millis + MARGIN_MILLIS);
     // Only an admin's backup has the log.
     long restored = story.madeAt == 0 ? Restoration.savedWatermark(catalog) : 0;
     return restored == 0 ? last : Math.max(last, restored);

@@ -1,15 +1,15 @@
 package winnow.door.session.upgraded;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
 import java.util.List;
-import winnow.base.value.Identifiers;
+import java.util.function.Supplier;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.LedgerState;
@@ -35,7 +35,8 @@ public record OldTables(LedgerState state) {
 
   /** The table with the spelling {@link TimeSpelling#UNKNOWN}, if it lacks that fact. */
   public Table withSpelling(Table table) {
-    return TimeSpelling.isUnstatedIn(table) && (hasOldRows(table) || RenumberedRows.isOld(catalog(), table.id()))
+    return TimeSpelling.isUnstatedIn(table)
+            && (hasOldRows(table) || RenumberedRows.isOld(catalog(), table.id()))
         ? TimeSpelling.UNKNOWN.statedIn(table)
         : table;
   }
