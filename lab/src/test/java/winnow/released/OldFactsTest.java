@@ -92,8 +92,7 @@ class OldFactsTest {
   }
 
   private static String spelling(Connection db, String table) throws SQLException {
-    String query =
-        "SELECT time_of_day FROM sys.columns WHERE table_name = '%s' AND key_position = 1";
-    return rows(db, query.formatted(table)).getFirst();
+    String columns = "sys.columns WHERE key_position = 1 AND table_name = '" + table + "'";
+    return rows(db, "SELECT time_of_day FROM " + columns).getFirst();
   }
 }
