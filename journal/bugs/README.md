@@ -77,7 +77,8 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [`where=grade=A+` in a URL kept `A` and left out `A+`](plus-trimmed-from-where.md) | Mended | |
 | New | [A node refused key ranges for which an expiry had made room](refusal-outlasts-expiry.md) | Mended | |
 | New | [A whole restore overwrote the new cluster's lines of `sys.changes`](restore-overwrites-changes.md) | Mended | |
-| New | [A former admin ended another role's connection through a lagging node](revoked-admin-stops-others.md) | Mended in part | Names in `sys.tables` on a lagging node |
+| New | [A former admin ended another role's connection through a lagging node](revoked-admin-stops-others.md) | Mended | |
+| New | [A swap gave keys other winners, and left views behind](swap-changes-answers.md) | Mended | |
 | New | [R's row names shifted a file's columns](row-names-shift-columns.md) | Mended | Row names that are words, or have no quotes, are a stated limit |
 | New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached. No fix. |
 | New | [A copy decided alone although its siblings were alive](live-copies-passed-over.md) | Mended in part | Time still excuses a minority of copies. No fix. |

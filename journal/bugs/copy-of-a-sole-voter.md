@@ -20,12 +20,17 @@ no firewall can fake. It must be refused there too, since a free port may be for
 **Cost.** A cluster of one or two nodes whose first node moves to another machine needs `winnow give-up` once. One that
 advertises an address that changes at each start needs it each time.
 
-## Open: the old folder is started again
+## The old folder is started again
 
-If the original has ended, the copy rightly serves. If the original is then started again, both do (`SoleVoterCopyTest`, expected to fail).
+If the original has ended, the copy rightly serves. If the original was then started again, both did.
 
-**One case is closed:** that in which no operator gave the original up, because both are on one machine. The restart note's link leads to the member's last folder there, and `SupersededFolder` stops a start at the old address if that folder
-is newer (`theOriginalDoesNotStartAgainOnTheMachineOfItsCopy`). The link does not outlast a reboot, and does not cross containers. To go back to an older copy in another folder, the newer one must now be renamed first.
+0.7.0 kept a link to the member's last folder in `/dev/shm`, which did not outlast a reboot, and was heeded only at the old address. The proof below was wrongly taken to cover those cases, but on one machine the copy can change the old folder.
+Now a folder notes its path, and its copy leaves a mark in it and beside it (`SupersededFolder`). The one beside it is for a folder that is set aside or put back. The copy checks again after marking, so of two that start at once, at most one serves.
+A copy that is behind its original is refused at any address. `winnow mark-moved` leaves the mark for a copy on another machine.
+
+**Cost.** Without the link, a restart note is swept after an idle week even if its folder exists. A folder notes its path only from its first start under 0.8.0.
+
+What is left is a copy that cannot reach the old folder, which is [a limit](../../docs/tolerance.md#a-sole-voters-copy-on-another-machine).
 
 | Attempt (reasoned, not built) | Result |
 |---|---|

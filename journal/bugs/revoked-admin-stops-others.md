@@ -8,9 +8,10 @@
 
 **Fix.** Stopping or seeing another role's statements now takes such a read first.
 
-**What is left.** `sys.tables` and the other tables of status can list what the role could see before, until the node catches up. They must answer without a majority, and a cut-off node cannot tell whether it has missed a `REVOKE`.
-Trying a read first would mend the paused node's case, but make each query of `winnow status` wait 4 s in an outage. That was not tried.
+**The names.** Until 0.8.0, `sys.tables` and the other tables of status listed what the role could see before, since they had to answer without a majority. But an outage is explained by nodes, not by names.
+Now every listing takes the read unless it is about nodes. Those name a table or role only if their own read confirms the catalog. The listings take no watermark, since operators need them while that stands still, and during a restore.
+`/metrics` still goes by the node's own catalog, so that series do not vanish in an outage.
 
-**Cost.** Without a majority, an admin can stop only its own role's statements. `pg_stat_activity` then waits 4 s, and conceals the others.
+**Cost.** Without a majority, an admin can stop only its own role's statements. `pg_stat_activity` then waits 4 s, and conceals the others. `winnow status` ends as much later, after it has printed the nodes.
 
-**Test.** `RevokedAdminTest`, whose last check is expected to fail.
+**Test.** `RevokedAdminTest`.

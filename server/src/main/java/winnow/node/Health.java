@@ -108,7 +108,8 @@ final class Health {
   /** Blocks while it asks the members. */
   Coverage coverage(Catalog shown) {
     Outlook outlook = look();
-    return new Coverage(outlook, WinnowException.await(Census.take(host, outlook.state())), shown);
+    Census census = WinnowException.await(Census.take(host, outlook.state()));
+    return new Coverage(outlook, census, outlook.confirm(shown));
   }
 
   /** Blocks while it asks the members, and they try their links. */

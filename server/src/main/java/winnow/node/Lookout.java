@@ -9,12 +9,14 @@ import winnow.base.host.Network;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.raft.Absentees;
+import winnow.door.session.role.Access;
 
 /**
  * Who is up, for reports. The ledger can mark a node down only while it has a majority, so without
@@ -31,6 +33,11 @@ final class Lookout {
 
     boolean serves() {
       return refusal.isEmpty();
+    }
+
+    /** What a role was shown of this node's catalog, or nothing if a REVOKE may have followed. */
+    Catalog confirm(Catalog shown) {
+      return serves() && shown.version() >= state.catalog().version() ? shown : Access.NOTHING;
     }
   }
 

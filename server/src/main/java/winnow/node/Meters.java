@@ -21,7 +21,7 @@ final class Meters {
 
   private Meters() {}
 
-  static SystemTable table(Host host) {
+  static SystemTable table(Host host, Health health) {
     FunctionCounter.builder("winnow.process.cpu.millis", ProcessHandle.current(), Meters::cpuMillis)
         .register(host.meters());
     FunctionCounter.builder("winnow.process.up.millis", host, Host::nowMillis)
@@ -35,7 +35,9 @@ final class Meters {
         .register(host.meters());
     Gauge.builder("winnow.heap.max.bytes", runtime::maxMemory).register(host.meters());
     Gauge.builder("winnow.disk.free.bytes", host.disk()::freeBytes).register(host.meters());
-    return new Listing<>("meters", state -> values(host, new ShownLabels(state.catalog())))
+    return new Listing<>(
+            "meters",
+            state -> values(host, new ShownLabels(health.look().confirm(state.catalog()))))
         .text("name", row -> row.getKey().name())
         .text("tags", row -> row.getKey().tags())
         .number("value", row -> Math.round(row.getValue()));

@@ -121,12 +121,9 @@ public final class Node {
     Announcer.start(host, ledger);
     Lag lag = new Lag(host, ledger);
     Subscribers subscribers = new Subscribers(host, ledger);
+    Health health = new Health(host, ledger, lag, data.repair()::lostTables);
     List<SystemTable> system =
-        new ArrayList<>(
-            SysTables.all(
-                ledger,
-                new Health(host, ledger, lag, data.repair()::lostTables),
-                new Volumes(host, ledger)));
+        new ArrayList<>(SysTables.all(ledger, health, new Volumes(host, ledger)));
     system.add(
         new Listing<>("subscriptions", subscribers::statuses)
             .text("name", status -> status.subscription().name())
@@ -139,7 +136,7 @@ public final class Node {
             .flag("retrying_rejected", Subscribers.Status::retrying)
             .text("format", status -> status.subscription().format().name())
             .text("map", status -> status.subscription().option("map", "")));
-    system.add(Meters.table(host));
+    system.add(Meters.table(host, health));
     system.addAll(DefinitionTables.all());
     system.add(DefinitionTables.viewCopies(host.network()));
     system.addAll(CatalogTables.all());

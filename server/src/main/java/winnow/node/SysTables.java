@@ -39,7 +39,7 @@ import winnow.door.session.upgraded.OldTables;
 import winnow.node.Health.Coverage;
 import winnow.query.sql.catalog.SystemTable;
 
-/** The sys schema: the ledger's state as this node has it, which needs no majority. */
+/** The sys schema: the ledger's state as this node has it. Only names need a majority. */
 final class SysTables {
   /** A table's segments are fetched together, and each takes about this much. */
   private static final long SEGMENT_BYTES = 256;

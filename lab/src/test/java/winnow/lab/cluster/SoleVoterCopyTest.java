@@ -21,8 +21,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
+import winnow.StatedLimit;
 import winnow.node.NodeConfig;
+import winnow.tools.cli.Main;
 
 /** A sole voter needs nobody's answer, and neither does a copy of its folder. */
 @Timeout(240)
@@ -71,24 +72,45 @@ class SoleVoterCopyTest {
   }
 
   @Test
-  void norDoesItIfItsOwnHistoryIsTheLonger() throws Exception {
+  void aCopyDoesNotStartIfTheOriginalHasGoneOn() throws Exception {
     lengthenAndKillTheOriginal();
-    copy.up("768m", List.of());
-    winnerAfterInsert(copy, "copy");
 
-    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy " + copy.folder(0));
+    assertThatThrownBy(() -> copy.up("768m", List.of()))
+        .hasMessageContaining("its copy " + original.folder(0));
+    original.start(0);
+    assertThat(winnerAfterInsert(original, "original")).containsExactly("original");
   }
 
   @Test
-  void aKeyHasOneWinnerThoughTheOriginalStartsAgainAfterItsCopy() throws Exception {
+  void theMarkLastsThoughBothFoldersAreMovedOn() throws Exception {
     original.kill(0);
     copy.up("768m", List.of());
-    Set<String> winners = new HashSet<>(winnerAfterInsert(copy, "copy"));
-    // Out of the original's sight, as on another machine.
     copy.kill(0);
     Files.move(copy.folder(0), copy.dir().resolve("elsewhere"));
+    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy " + copy.folder(0));
 
-    KnownBug.shows(
+    Path moved = Files.move(original.dir(), original.dir().resolveSibling("third"));
+    try (var third = new ProcessCluster(moved, 1, ProcessCluster.freePort(1), Map.of())) {
+      assertThatThrownBy(() -> third.up("768m", List.of()))
+          .hasMessageContaining("its copy " + copy.folder(0));
+    }
+  }
+
+  /** The original's path does not exist meanwhile, as on another machine. */
+  private List<String> winnerOnACopyOutOfReach() throws Exception {
+    Path away = Files.move(original.dir(), original.dir().resolveSibling("away"));
+    List<String> winner = winnerAfterInsert(copy.up("768m", List.of()), "copy");
+    copy.kill(0);
+    Files.move(away, original.dir());
+    return winner;
+  }
+
+  @Test
+  void aKeyHasOneWinnerThoughTheOriginalStartsAgainAfterACopyOutOfReach() throws Exception {
+    original.kill(0);
+    Set<String> winners = new HashSet<>(winnerOnACopyOutOfReach());
+
+    StatedLimit.shows(
         "the winners of one key",
         () -> {
           original.start(0);
@@ -98,22 +120,30 @@ class SoleVoterCopyTest {
   }
 
   @Test
+  void aPlannedMoveMarksTheFolderThatItsCopyCannotReach() throws Exception {
+    String[] mark = {"mark-moved", original.folder(0).toString(), "--to", "db2"};
+    assertThat(Main.commandLine().execute(mark)).isNotZero();
+    original.kill(0);
+    assertThat(Main.commandLine().execute(mark)).isZero();
+
+    assertThat(winnerOnACopyOutOfReach()).containsExactly("copy");
+    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy db2");
+  }
+
+  @Test
   void theCurrentFolderStartsAfterAnOlderOneHasOnlyWaited() throws Exception {
     original.kill(0);
-    copy.up("768m", List.of());
-    copy.kill(0);
-
     try (var _ =
             new ServerSocket(
                 originalPort() + NodeConfig.LINK_PORT_OFFSET,
                 50,
                 InetAddress.getLoopbackAddress());
-        var older = new ProcessCluster(original.dir(), 1, ProcessCluster.freePort(1), Map.of())) {
+        var older = new ProcessCluster(copy.dir(), 1, ProcessCluster.freePort(1), Map.of())) {
       assertThat(startUntilItWaits(older).isDone()).isFalse();
     }
 
-    copy.start(0);
-    assertThat(winnerAfterInsert(copy, "copy")).containsExactly("copy");
+    original.start(0);
+    assertThat(winnerAfterInsert(original, "original")).containsExactly("original");
   }
 
   @Test

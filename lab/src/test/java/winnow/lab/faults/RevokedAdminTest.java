@@ -1,6 +1,7 @@
 package winnow.lab.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -14,11 +15,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 @Timeout(180)
 class RevokedAdminTest {
+  private static final String NAMED_METERS =
+      "SELECT tags FROM sys.meters WHERE tags ~ '(table|role)=[a-z]'";
+
   @Test
   void aNodeThatMissedARevokeGivesNoPowerOverOthers(@TempDir Path folder) throws Exception {
     try (Rig rig = new Rig(folder, 3, ProcessCluster.freePort(3), "400m", List.of())) {
@@ -31,6 +34,8 @@ class RevokedAdminTest {
         try (Connection ann = DriverManager.getConnection(url);
             Connection own = DriverManager.getConnection(url)) {
           assertThat(rows(ann, seen)).containsExactly("SELECT pg_backend_pid()");
+          execute(victim, "INSERT INTO t VALUES (1)");
+          assertThat(rows(ann, NAMED_METERS)).isNotEmpty();
           List.of(0, 1).forEach(node -> rig.network.cut(2, node));
           awaitRows(rig, 0, "REVOKE admin FROM ann", "SELECT 1");
 
@@ -38,8 +43,15 @@ class RevokedAdminTest {
           assertThat(rows(ann, seen)).containsExactly("<insufficient privilege>");
           assertThat(terminate(ann, number(own, "SELECT pg_backend_pid()"))).isEqualTo("t");
           assertThat(number(victim, "SELECT 1")).isOne();
-          List<String> tables = rows(ann, "SELECT name FROM sys.tables");
-          KnownBug.shows("[\"t\"]", () -> assertThat(tables).isEmpty());
+          for (String listing :
+              List.of("tables", "table_sizes", "extents", "subscriptions", "materialized_views")) {
+            assertThatThrownBy(() -> rows(ann, "TABLE sys." + listing))
+                .hasFieldOrPropertyWithValue("SQLState", "57P03");
+          }
+          assertThat(rows(ann, NAMED_METERS)).isEmpty();
+          assertThat(rows(ann, "SELECT id FROM sys.nodes")).hasSize(3);
+          assertThat(rows(ann, "SELECT held_back_by FROM sys.coverage").getFirst())
+              .contains("no majority");
         }
       }
     }

@@ -50,6 +50,8 @@ class PastNamesTest {
   static void start() throws Exception {
     node = EmbeddedNode.start(folder);
     db = node.connect(0);
+    // Tables here take names from under views on purpose.
+    execute(db, "SET winnow.check_copies = off");
   }
 
   @AfterAll

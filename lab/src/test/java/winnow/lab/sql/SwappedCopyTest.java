@@ -35,8 +35,9 @@ import winnow.lab.cluster.ProcessCluster;
 class SwappedCopyTest {
   private static final AtomicInteger TESTS = new AtomicInteger();
   private static final String COPY = "CREATE TABLE next@ (PRIMARY KEY (id)) AS ";
-  private static final String SWAP =
+  private static final String RENAMES =
       "; ALTER TABLE t@ RENAME TO old@; ALTER TABLE next@ RENAME TO t@";
+  private static final String SWAP = "; DROP VIEW IF EXISTS v@" + RENAMES;
 
   @TempDir static Path folder;
   private static ProcessCluster cluster;
@@ -101,9 +102,9 @@ class SwappedCopyTest {
         "INSERT INTO spare@ SELECT id FROM t@ WHERE id > 1; DROP TABLE t@ CASCADE",
         "INSERT INTO spare@ VALUES ((SELECT max(id) FROM t@)); ALTER TABLE t@ RENAME TO old@",
         "TABLE t@; INSERT INTO spare@ VALUES (1); ALTER TABLE t@ RENAME TO old@",
-        "ALTER TABLE t@ RENAME TO old@; CREATE TABLE t@ (id int PRIMARY KEY); INSERT INTO t@ TABLE old@",
+        "DROP VIEW v@; ALTER TABLE t@ RENAME TO old@; CREATE TABLE t@ (id int PRIMARY KEY); INSERT INTO t@ TABLE old@",
         COPY
-            + "SELECT id * g AS id, repeat('x', 1000) FROM t@, generate_series(1, 20000) g"
+            + "SELECT id * g AS id, repeat('x', 1000) FROM t@, generate_series(1, 20000) g GROUP BY 1"
             + SWAP);
   }
 
@@ -172,7 +173,7 @@ class SwappedCopyTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE t@ RENAME TO old@; ALTER TABLE next@ RENAME TO t@",
+        SWAP,
         "DROP TABLE t@ CASCADE; ALTER TABLE next@ RENAME TO t@",
         "DROP TABLE t@ CASCADE; COMMIT; ALTER TABLE next@ RENAME TO t@",
         "CREATE TABLE third@ (PRIMARY KEY (id)) AS TABLE next@; DROP TABLE next@, t@ CASCADE; ALTER TABLE third@ RENAME TO t@"
@@ -222,7 +223,7 @@ class SwappedCopyTest {
   void aCopyDoesNotTakeTheNameThatItsSourceHasLeft() throws SQLException {
     run(admin, "INSERT INTO spare@ TABLE v@");
     run(feed, "INSERT INTO t@ VALUES (2)");
-    run(admin, "ALTER TABLE t@ RENAME TO old@");
+    run(admin, "DROP VIEW v@; ALTER TABLE t@ RENAME TO old@");
     Refusal.refused("55000", () -> run(admin, "ALTER TABLE spare@ RENAME TO t@"));
 
     run(admin, "INSERT INTO spare@ TABLE old@; ALTER TABLE spare@ RENAME TO t@");
@@ -251,6 +252,114 @@ class SwappedCopyTest {
     run(admin, "SET winnow.check_copies = off" + SWAP);
     run(feed, "DROP TABLE old@ CASCADE");
     assertThat(count()).isEqualTo(1);
+  }
+
+  /** Key 1 wins with 10 and loses with 99, and key 2 wins with 20. */
+  private void addAmounts() throws SQLException {
+    run(
+        admin,
+        """
+        DROP TABLE t@ CASCADE; CREATE TABLE t@ (id int PRIMARY KEY, amount int); COMMIT;
+        INSERT INTO t@ VALUES (1, 10), (2, 20), (1, 99); INSERT INTO spare@ VALUES (1), (2); COMMIT;
+        CREATE VIEW v@ AS SELECT id, amount FROM raw.t@""");
+  }
+
+  private String fromTheSecondRow(String sql) throws SQLException {
+    return sql.replace("#", "" + number(admin, "SELECT min(_seq) + 1 FROM t" + suffix));
+  }
+
+  private long total(String relation) throws SQLException {
+    return number(admin, "SELECT sum(amount) FROM " + relation + suffix);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COPY + "SELECT id, amount FROM raw.t@",
+        COPY + "SELECT id, amount FROM raw.t@ ORDER BY _seq DESC",
+        COPY + "SELECT id, amount FROM raw.t@ ORDER BY _seq::text",
+        COPY + "SELECT id, amount FROM raw.t@ WHERE amount > 10 ORDER BY _seq",
+        COPY + "SELECT id, amount FROM raw.t@ WHERE _seq >= # ORDER BY _seq",
+        COPY + "TABLE v@",
+        COPY + "SELECT id, amount FROM excluded.t@; INSERT INTO next@ TABLE t@",
+        COPY
+            + "TABLE t@ LIMIT 1; COMMIT; INSERT INTO next@ TABLE v@; COMMIT; INSERT INTO next@ TABLE t@",
+        COPY + "SELECT t.id, amount * s.id AS amount FROM t@ t, spare@ s",
+        COPY + "SELECT id / 3 AS id, amount FROM t@",
+        "CREATE TABLE next@ (PRIMARY KEY (id, amount)) AS SELECT id, amount FROM raw.t@ ORDER BY _seq",
+        "CREATE TABLE step@ (PRIMARY KEY (id)) AS TABLE v@; COMMIT;" + COPY + "TABLE step@"
+      })
+  void aCopyThatMayHaveOtherWinnersIsSwappedInOnlyOnPurpose(String copy) throws SQLException {
+    addAmounts();
+    run(admin, fromTheSecondRow(copy));
+
+    for (String swap : List.of(SWAP, "DROP TABLE t@ CASCADE")) {
+      assertThat(Refusal.refused("55000", () -> run(feed, swap))).contains("other winners");
+    }
+    assertThat(total("t")).isEqualTo(30);
+    run(admin, "SET winnow.check_copies = off" + SWAP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COPY + "TABLE v@" + SWAP,
+        "DROP VIEW v@; ALTER TABLE t@ RENAME TO old@; COMMIT; CREATE TABLE t@ (PRIMARY KEY (id)) AS SELECT id, amount FROM raw.old@",
+        "DROP VIEW v@; ALTER TABLE t@ RENAME TO old@; CREATE TABLE t@ (id int PRIMARY KEY, amount int); COMMIT; INSERT INTO t@ SELECT id, amount FROM raw.old@"
+      })
+  void soIsOneThatGetsTheNameWithItsRowsOrBeforeThem(String swap) throws SQLException {
+    addAmounts();
+    assertThat(Refusal.refused("55000", () -> run(admin, swap))).contains("other winners");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, amount::bigint FROM raw.t@ ORDER BY _seq",
+        "SELECT id::bigint, amount FROM t@",
+        "SELECT id::numeric(20, 2), amount FROM t@",
+        "SELECT id::text, amount FROM t@",
+        "SELECT t.id, amount, s.id AS found FROM t@ t LEFT JOIN spare@ s ON s.id = t.id",
+        "SELECT * FROM t@ WHERE id IN (TABLE spare@)",
+        "SELECT id, sum(amount) AS amount FROM t@ GROUP BY id",
+        "TABLE t@; COMMIT; INSERT INTO t@ VALUES (2, 99); COMMIT; INSERT INTO next@ SELECT id, amount FROM raw.t@ WHERE _seq >= # ORDER BY _seq"
+      })
+  void aCopyThatKeepsTheWinnersIsSwappedIn(String query) throws SQLException {
+    addAmounts();
+    run(admin, COPY + fromTheSecondRow(query) + SWAP);
+    assertThat(total("t")).isEqualTo(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "MATERIALIZED VIEW"})
+  void noViewStaysBehindOnTheOldTable(String kind) throws SQLException {
+    addAmounts();
+    String create = "; CREATE " + kind + " v@ AS SELECT sum(amount) AS amount FROM t@";
+    run(admin, "DROP VIEW v@" + create + ";" + COPY + "TABLE t@");
+    for (String swap :
+        List.of(
+            RENAMES,
+            "ALTER TABLE t@ RENAME TO old@; CREATE TABLE t@ (id int PRIMARY KEY)",
+            "ALTER TABLE t@ RENAME TO old@; COMMIT; ALTER TABLE next@ RENAME TO t@")) {
+      assertThat(Refusal.refused("55000", () -> run(feed, swap))).contains("would stay behind");
+    }
+
+    run(admin, "ALTER TABLE next@ RENAME TO t@; DROP " + kind + " v@" + create);
+    run(admin, "INSERT INTO t@ VALUES (3, 5)");
+    assertThat(total("v")).isEqualTo(35);
+  }
+
+  @Test
+  void aViewMovesByBeingReplacedAndStaysIfItNamesTheOldTable() throws SQLException {
+    run(
+        admin,
+        COPY
+            + "TABLE t@"
+            + RENAMES
+            + "; CREATE OR REPLACE VIEW v@ AS TABLE t@; CREATE VIEW kept@ AS TABLE old@");
+    run(admin, "INSERT INTO t@ VALUES (2)");
+    assertThat(number(admin, "SELECT count(*) FROM v" + suffix)).isEqualTo(2);
+    assertThat(number(admin, "SELECT count(*) FROM kept" + suffix)).isOne();
   }
 
   @Test

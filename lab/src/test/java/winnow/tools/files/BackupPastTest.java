@@ -184,7 +184,8 @@ class BackupPastTest {
           db,
           """
           ALTER TABLE t RENAME net TO gross; ALTER TABLE t RENAME fee TO net; ALTER TABLE t ADD more int;
-          ALTER TABLE t RENAME TO old; CREATE TABLE t (net int PRIMARY KEY); ALTER VIEW v RENAME TO w;
+          SET winnow.check_copies = off;
+            ALTER TABLE t RENAME TO old; CREATE TABLE t (net int PRIMARY KEY); ALTER VIEW v RENAME TO w;
           CREATE OR REPLACE VIEW replaced AS TABLE t""");
     }
     for (int restores = 0; restores <= 2; restores++) {

@@ -85,6 +85,11 @@ public sealed interface Premise {
     return new NoOtherSubscription(List.copyOf(catalog.subscriptions().byId().keySet()));
   }
 
+  static Premise readers(Catalog catalog, Table table) {
+    List<Long> views = Relations.readers(catalog, table.id()).stream().map(View::id).toList();
+    return new NoOtherReader(table.name(), table.id(), views);
+  }
+
   static Premise table(Table table, boolean orDropped) {
     List<Field> fields = table.fields();
     return new SameTable(table.name(), table.id(), fields.size(), digest(fields), orDropped);
@@ -179,6 +184,19 @@ public sealed interface Premise {
     @Override
     public String subject() {
       return "the subscriptions";
+    }
+  }
+
+  /** No view reads the table, except perhaps these. */
+  record NoOtherReader(String name, long table, List<Long> views) implements Premise {
+    @Override
+    public boolean holds(Catalog catalog) {
+      return Relations.readers(catalog, table).stream().allMatch(one -> views.contains(one.id()));
+    }
+
+    @Override
+    public String subject() {
+      return "the views of table \"" + name + "\"";
     }
   }
 

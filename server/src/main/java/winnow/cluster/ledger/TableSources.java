@@ -14,6 +14,18 @@ public final class TableSources {
 
   /** The copy may lack any row of the source from the watermark on. Both are tables' ids. */
   public record Link(long copy, long source, long watermark) {
+    /** Below all rows, so that a release which knows no doubt refuses the swap as well. */
+    private static final long IN_DOUBT = -1;
+
+    /** For a copy whose keys may have other winners than in the source. No later row mends that. */
+    public Link doubted() {
+      return new Link(copy, source, IN_DOUBT);
+    }
+
+    public boolean isInDoubt() {
+      return watermark == IN_DOUBT;
+    }
+
     public CatalogCommand storing() {
       return new CatalogCommand.SetProperty(name(), Long.toString(watermark));
     }
@@ -22,8 +34,10 @@ public final class TableSources {
       return new CatalogCommand.SetProperty(name(), null);
     }
 
+    /** Whether the catalog has these two tables linked, and knows of any doubt. */
     public boolean isKnownTo(Catalog catalog) {
-      return catalog.properties().containsKey(name());
+      String stored = catalog.properties().get(name());
+      return stored != null && (!isInDoubt() || Long.parseLong(stored) == IN_DOUBT);
     }
 
     /** The same for all links between these two tables. */

@@ -12,21 +12,18 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.Set;
 
 /**
  * The file of a {@link RestartNote}, which one process at a time holds. Its name has the number of
- * the machine's boot, so that a copy is of no use after a reboot. A link beside it leads to the
- * folder that last served as this member, and both are deleted once that is gone and the note has
- * long been idle.
+ * the machine's boot, so that a copy is of no use after a reboot. It is deleted once it has long
+ * been idle.
  *
  * <p>It holds its own inode number, the content's length, the content, the content's hash, and a
  * recent time of modification. A copy has another inode, or else a later time. Release 0.6.0
@@ -34,12 +31,11 @@ import java.util.Set;
  */
 final class NoteFile implements Closeable {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
-  private static final String LINK = ".folder";
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
   private static final int TRAILER_BYTES = Integer.BYTES + Long.BYTES;
   private static final Duration RECENT = Duration.ofMillis(500);
 
-  /** A folder that seems gone may lie in another container, whose node is only restarting. */
+  /** A node that has been stopped for longer starts as after a reboot. */
   private static final Duration ABANDONED = Duration.ofDays(7);
 
   private static final Set<PosixFilePermission> PRIVATE =
@@ -87,25 +83,6 @@ final class NoteFile implements Closeable {
     return notes;
   }
 
-  /** It needs no note, which an earlier process may have held when this one started. */
-  static void becomeLastFolder(NodePaths paths, long identity) throws IOException {
-    Path link = privateNotes(paths).resolve(name(identity) + LINK);
-    Path draft = link.resolveSibling(link.getFileName() + ".new");
-    Files.deleteIfExists(draft);
-    Files.createSymbolicLink(draft, paths.data().toAbsolutePath());
-    Files.move(draft, link, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  /**
-   * The folder that last served as the member since the boot, if it is another and still exists.
-   */
-  static Optional<Path> lastFolder(NodePaths paths, long identity) throws IOException {
-    Path link = notes(paths).resolve(name(identity) + LINK);
-    return Files.exists(link) && !Files.isSameFile(link, paths.data())
-        ? Optional.of(Files.readSymbolicLink(link))
-        : Optional.empty();
-  }
-
   private static Object user() throws IOException {
     return Files.getAttribute(Path.of("/proc/self"), "unix:uid");
   }
@@ -121,12 +98,10 @@ final class NoteFile implements Closeable {
   private static void sweep(Path notes) throws IOException {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(notes, "[0-9a-f]*-*")) {
       for (Path entry : entries) {
+        // Releases up to 0.7.0 kept a link to the node's folder beside its note.
         String name = entry.getFileName().toString().replaceFirst("[.].*", "");
-        Path note = notes.resolve(name);
-        Path link = notes.resolve(name + LINK);
-        if (Files.notExists(link) && isAbandoned(note)) {
-          Files.deleteIfExists(note);
-          Files.deleteIfExists(link);
+        if (isAbandoned(notes.resolve(name))) {
+          Files.deleteIfExists(entry);
         }
       }
     }

@@ -134,7 +134,8 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     if (!papers.hasJoined()) {
       papers = join(host, paths, place, seeds, papers);
     }
-    SupersededFolder.refuse(paths, papers, place);
+    SupersededFolder folder = new SupersededFolder(host.disk(), paths.data(), papers);
+    folder.refuse();
     if (Voter.acceptsDamage(host)) {
       LOG.warn(
           "ledger.accept_damage is set, so lost entries go unnoticed. Start without it next time");
@@ -142,7 +143,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
     RaftLedger ledger = new RaftLedger(host, paths, record, place, papers, papers.cluster().id());
     joined.complete(ledger.roster);
-    return ledger.finish(() -> ledger.resume(paths, seeds));
+    return ledger.finish(() -> ledger.resume(folder, seeds));
   }
 
   /** Whether the disk has never been a member's, as far as it knows. */
@@ -176,7 +177,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           ledger.core.start(true);
           ledger.persist(() -> ledger.propose(found));
           founding.spend().run();
-          SupersededFolder.supersedeOthers(paths, papers.identity());
+          new SupersededFolder(host.disk(), paths.data(), papers).takeOver();
           ledger.savePapersWithSpare();
           ledger.admitOthers();
         });
@@ -220,7 +221,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     return this;
   }
 
-  private void resume(NodePaths paths, List<String> seeds) {
+  private void resume(SupersededFolder folder, List<String> seeds) {
     long identity = papers.identity();
     WinnowException.await(Tenancy.requireOwnAddress(host, roster));
     remember(seeds);
@@ -240,7 +241,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       WinnowException.await(Tenancy.requireVacant(host, last, last.place().link(), place.link()));
       persist(() -> propose(new MemberCommand.Move(self(), place.orInZoneOf(last.place()))));
     }
-    SupersededFolder.supersedeOthers(paths, identity);
+    folder.takeOver();
     warnIfUnsaved(this::savePapersWithSpare);
     warnOfMissingZones();
   }

@@ -1,76 +1,222 @@
 package winnow.cluster.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.raft.membership.NodeIdentity;
-import winnow.cluster.raft.membership.Predecessor;
 
 /**
- * Stops a sole voter's folder whose copy has gone on. On the same machine a copy needs no
- * operator's word for that (see {@link Predecessor}), and there the restart note leads to it.
+ * Lets only one of a sole voter's folder and its copies go on, as far as they can reach each other.
+ * A folder notes its own path, and so tells a copy where it came from. Before the copy serves, it
+ * leaves a mark in that folder, and another beside it, which stays if the folder is put back.
  */
-final class SupersededFolder {
+public final class SupersededFolder {
   private static final Logger LOG = LoggerFactory.getLogger(SupersededFolder.class);
 
-  private SupersededFolder() {}
-
-  /** Call it once the ledger has accepted this folder, and before it serves. */
-  static void supersedeOthers(NodePaths paths, long identity) {
-    try {
-      NoteFile.becomeLastFolder(paths, identity);
-    } catch (IOException failure) {
-      LOG.warn(
-          "An older copy of this folder would not be kept from starting: {}", failure.toString());
-    }
-  }
-
-  static void refuse(NodePaths paths, NodeIdentity papers, Member.Place here) {
-    Member last = papers.cluster().member(papers.member());
-    if (last == null
-        || !last.place().link().equals(here.link())
-        || !papers.cluster().voters().equals(List.of(last.id()))) {
-      return;
-    }
-    Optional<Path> newer = newerCopy(paths, papers);
-    if (newer.isPresent()) {
-      throw new WinnowException(
-          SqlState.WRONG_STATE,
-          "this folder is out of date: its copy " + newer.get() + " has gone on since",
-          "Start that one only if it has served. Otherwise, or to give up all that it has stored,"
-              + " stop it and rename its folder.");
-    }
-  }
-
-  private static Optional<Path> newerCopy(NodePaths paths, NodeIdentity papers) {
-    try {
-      return NoteFile.lastFolder(paths, papers.identity())
-          .filter(last -> hasGoneOn(last, paths.data(), papers));
-    } catch (IOException | UncheckedIOException | WinnowException failure) {
-      LOG.warn("The folder that this member last ran here cannot be read: {}", failure.toString());
-      return Optional.empty();
-    }
-  }
+  private static final String HOME = "ledger/home";
+  private static final String MARK = "ledger/moved";
+  private static final String MARK_BESIDE = ".moved";
+  private static final Pattern LINE =
+      Pattern.compile("member (\\S+) after (\\S+) moves at (.*) #\\w+\n", Pattern.DOTALL);
 
   /**
-   * Each start puts an entry of a new leadership into the papers. So a folder that has served apart
-   * has another tip, whichever history is the longer. Within one run the papers lag by seconds, and
-   * the commit mark does not.
+   * Where a member has served. A mark is the home of the copy that took over. The file is one line
+   * of text, for operators to read, which earlier releases ignore.
+   *
+   * @param moves how often the member had changed folders by then
    */
-  private static boolean hasGoneOn(Path folder, Path own, NodeIdentity papers) {
-    NodeIdentity theirs = NodeIdentity.load(new LocalDisk(folder));
-    return theirs != null
-        && theirs.identity() == papers.identity()
-        && (!theirs.tip().equals(papers.tip())
-            || CommitMark.read(new LocalDisk(folder)).index()
-                > CommitMark.read(new LocalDisk(own)).index());
+  private record Home(long identity, long moves, String folder) {
+    /** Null if there is none of this member. */
+    static @Nullable Home read(Path file, long identity) {
+      try {
+        if (!Files.exists(file)) {
+          return null;
+        }
+        String text = Files.readString(file);
+        Matcher line = LINE.matcher(text);
+        if (!line.matches()) {
+          throw new IOException("it has another form");
+        }
+        Home home =
+            new Home(Long.parseLong(line.group(1)), Long.parseLong(line.group(2)), line.group(3));
+        if (!home.text().equals(text)) {
+          throw new IOException("it fails its checksum");
+        }
+        return home.identity == identity ? home : null;
+      } catch (IOException | NumberFormatException damage) {
+        throw new WinnowException(
+            SqlState.DATA_CORRUPTED,
+            file + " cannot be read, and may say that a copy of this node's folder has taken over",
+            "If none has, delete that file.",
+            damage);
+      }
+    }
+
+    void write(Disk disk, String file) {
+      disk.replace(file, text().getBytes(UTF_8));
+    }
+
+    private String text() {
+      String line = "member " + identity + " after " + moves + " moves at " + folder;
+      return line + " #" + Hashing.crc32c().hashString(line, UTF_8) + "\n";
+    }
+  }
+
+  private final Disk disk;
+  private final Path own;
+  private final long identity;
+  private final boolean isSoleVoter;
+  private final Home last;
+
+  /** As the folder had it before this start. */
+  private final long committed;
+
+  SupersededFolder(Disk disk, Path folder, NodeIdentity papers) {
+    this.disk = disk;
+    own = realPath(folder);
+    identity = papers.identity();
+    isSoleVoter = papers.cluster().voters().equals(List.of(papers.member()));
+    Home noted = isSoleVoter ? Home.read(own.resolve(HOME), identity) : noted(own, identity);
+    last = noted != null ? noted : new Home(identity, 0, own.toString());
+    committed = CommitMark.read(disk).index();
+  }
+
+  /** Among several voters the others decide which folder is current, so damage does no harm. */
+  private static @Nullable Home noted(Path folder, long identity) {
+    try {
+      return Home.read(folder.resolve(HOME), identity);
+    } catch (WinnowException _) {
+      return null;
+    }
+  }
+
+  /** Marks a stopped node's folder for a copy that will not reach it. Returns the mark's file. */
+  public static Path markMoved(Path folder, String destination) {
+    Path old = realPath(folder);
+    NodeIdentity papers = NodeIdentity.load(new LocalDisk(old));
+    if (papers == null) {
+      throw new WinnowException(SqlState.WRONG_STATE, folder + " is no node's folder");
+    }
+    Home last = noted(old, papers.identity());
+    new Home(papers.identity(), (last == null ? 0 : last.moves) + 1, destination)
+        .write(new LocalDisk(old), MARK);
+    return old.resolve(MARK);
+  }
+
+  /** Throws if another folder has gone on as this member. */
+  void refuse() {
+    Path origin = Path.of(last.folder);
+    List<Path> marks =
+        isSoleVoter
+            ? Stream.of(own, origin)
+                .flatMap(folder -> Stream.of(folder.resolve(MARK), beside(folder)))
+                .distinct()
+                .toList()
+            : List.of(own.resolve(MARK));
+    for (Path file : marks) {
+      Home mark = Home.read(file, identity);
+      // A mark elsewhere that names this folder is from a start that ended before it served.
+      if (mark != null
+          && (file.startsWith(own)
+              || (mark.moves > last.moves && !mark.folder.equals(own.toString())))) {
+        throw outOfDate(
+            mark.folder,
+            "delete it, and whichever of these exist: "
+                + String.join(", ", marks.stream().map(Path::toString).toList()));
+      }
+    }
+    if (isCopyOf(origin) && CommitMark.read(new LocalDisk(origin)).index() > committed) {
+      throw outOfDate(last.folder, "rename its folder");
+    }
+  }
+
+  /** Call it once the ledger has accepted this folder, and before it serves. */
+  void takeOver() {
+    Path origin = Path.of(last.folder);
+    boolean hasMoved = isSoleVoter && !origin.equals(own);
+    Home home = new Home(identity, last.moves + (hasMoved ? 1 : 0), own.toString());
+    refuse();
+    if (hasMoved) {
+      mark(origin, home);
+      // If both start at once, the other finds the mark, or this one finds the other's new entry.
+      refuse();
+      home.write(disk, HOME);
+    } else if (!home.equals(noted(own, identity))) {
+      tryTo("note this folder's path", () -> home.write(disk, HOME));
+    }
+  }
+
+  private void mark(Path origin, Home home) {
+    if (isCopyOf(origin)) {
+      try {
+        home.write(new LocalDisk(origin), MARK);
+      } catch (UncheckedIOException | WinnowException failure) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "the folder that this one was copied from, " + origin + ", cannot be marked as moved",
+            "Started again, it would serve too. Make it writable, or delete or unmount it.",
+            failure);
+      }
+    }
+    Path file = beside(origin);
+    Path parent = file.getParent();
+    if (parent != null && Files.isDirectory(parent)) {
+      tryTo("write " + file, () -> home.write(new LocalDisk(parent), "" + file.getFileName()));
+    }
+  }
+
+  private static void tryTo(String what, Runnable write) {
+    try {
+      write.run();
+    } catch (UncheckedIOException | WinnowException failure) {
+      LOG.warn("Could not {}, which keeps an old copy from starting: {}", what, failure.toString());
+    }
+  }
+
+  private boolean isCopyOf(Path origin) {
+    try {
+      if (!isSoleVoter || !Files.isDirectory(origin) || Files.isSameFile(origin, own)) {
+        return false;
+      }
+      NodeIdentity theirs = NodeIdentity.load(new LocalDisk(origin));
+      return theirs != null && theirs.identity() == identity;
+    } catch (IOException | UncheckedIOException | WinnowException failure) {
+      LOG.warn("This member's earlier folder {} cannot be read: {}", origin, failure.toString());
+      return false;
+    }
+  }
+
+  private static WinnowException outOfDate(String copy, String remedy) {
+    return new WinnowException(
+        SqlState.WRONG_STATE,
+        "this folder is out of date: its copy " + copy + " has gone on since",
+        "Start that one. To give up all that it has stored, stop it and " + remedy + ".");
+  }
+
+  private static Path beside(Path folder) {
+    return Path.of(folder + MARK_BESIDE);
+  }
+
+  private static Path realPath(Path folder) {
+    try {
+      return folder.toRealPath();
+    } catch (IOException _) {
+      return folder.toAbsolutePath().normalize();
+    }
   }
 }

@@ -179,6 +179,9 @@ public final class SessionQuery {
   private Batches attempt(List<Argument> arguments, @Nullable BooleanSupplier mayMove) {
     Transaction transaction = session.transaction();
     ReadPoint point = needsWatermark() ? ReadPoint.choose(node, session) : null;
+    if (point == null && plan.listsNames()) {
+      transaction.catchUp();
+    }
     LedgerState real = point == null ? node.ledger().state() : point.state();
     long watermark = point == null ? real.watermark() : point.watermark();
     LedgerState state = seen(point == null ? PastNames.Moment.NOW : point.moment(), real);
@@ -256,7 +259,7 @@ public final class SessionQuery {
 
   /** Says that the rows of its last run have gone into this table. */
   public void noteCopiedTo(Table table) {
-    session.transaction().noteCopy(table, plan.tables(), wholeFrom, readAt);
+    session.transaction().noteCopy(table, plan, wholeFrom, readAt);
   }
 
   /** Whether it reads a table to which the transaction has added rows. */

@@ -61,7 +61,7 @@ public interface QueryEngine {
     /** The catalog it was planned for. Prepare it again when that has changed. */
     long catalogVersion();
 
-    /** False when it needs no linearizable read first, as for {@code SELECT 1} or sys.nodes. */
+    /** False when it reads at no watermark, as for {@code SELECT 1} or sys.nodes. */
     boolean needsWatermark();
 
     /** Whether it shows the watermark, or the time of a row, whatever tables it reads. */
@@ -74,12 +74,22 @@ public interface QueryEngine {
       return false;
     }
 
+    /** Whether it lists objects, and so needs a linearizable read, if not a watermark. */
+    default boolean listsNames() {
+      return false;
+    }
+
     /** The ids of the tables that it scans. */
     Set<Long> tables();
 
     /** Null unless it gives all of one table's rows from some number on. */
     default @Nullable TableTail tail() {
       return null;
+    }
+
+    /** It is known only for a query that was prepared to fill keys. */
+    default KeptWinners keptWinners() {
+      return KeptWinners.NONE;
     }
 
     /** The tables and views that its user must have the right to read. */

@@ -25,6 +25,7 @@ import winnow.cluster.raft.membership.RetiredException;
       BackupCommand.class,
       RestoreCommand.class,
       GiveUpCommand.class,
+      MarkMovedCommand.class,
       SecretsCommand.class,
       StatusCommand.class,
       VerifyCommand.class

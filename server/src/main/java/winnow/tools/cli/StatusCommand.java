@@ -89,11 +89,25 @@ final class StatusCommand implements Callable<Integer> {
                  CASE WHEN may_stop THEN 'yes' ELSE 'no' END AS may_stop, release
           FROM sys.nodes n LEFT JOIN sys.stops s ON s.node = id ORDER BY id
           """);
-      print(
-          out, statement, "SELECT name, winners, excluded, extents FROM sys.tables ORDER BY name");
+      out.flush();
+      printTables(out, statement);
     }
     out.flush();
     return 0;
+  }
+
+  private static void printTables(PrintWriter out, Statement statement) throws SQLException {
+    try {
+      print(
+          out, statement, "SELECT name, winners, excluded, extents FROM sys.tables ORDER BY name");
+    } catch (SQLException refusal) {
+      // The second is that of a ledger which has lost entries. The lines above tell of both.
+      if (!SqlState.UNAVAILABLE.code().equals(refusal.getSQLState())
+          && !SqlState.DATA_CORRUPTED.code().equals(refusal.getSQLState())) {
+        throw refusal;
+      }
+      out.printf("%nTables are not listed while this node cannot read the ledger.%n");
+    }
   }
 
   private static boolean mayStop(PrintWriter out, Statement statement, Candidate asked)

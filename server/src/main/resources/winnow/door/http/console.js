@@ -101,15 +101,12 @@ function showTables(tables, sizes) {
 
 async function showStatus() {
   try {
-    const [[coverage = {}], nodes, tables, sizes] = await Promise.all([
+    const [[coverage = {}], nodes] = await Promise.all([
       records("SELECT * FROM sys.coverage"),
       records("SELECT * FROM sys.nodes ORDER BY id"),
-      records("SELECT * FROM sys.tables ORDER BY name"),
-      records("SELECT * FROM sys.table_sizes"),
     ]);
     showCoverage(coverage, nodes.filter((node) => !node.up).length);
     showNodes(nodes);
-    showTables(tables, sizes);
   } catch (failure) {
     say(
       "state",
@@ -119,11 +116,21 @@ async function showStatus() {
   }
 }
 
+/** Names need a majority. The line of state says why there are none. */
+async function listTables() {
+  const [tables, sizes] = await Promise.all([
+    records("SELECT * FROM sys.tables ORDER BY name"),
+    records("SELECT * FROM sys.table_sizes"),
+  ]).catch(() => [[], []]);
+  showTables(tables ?? [], sizes ?? []);
+}
+
 startResends();
 startQueryBox(async (mayHaveWritten) => {
-  await showStatus();
+  await Promise.all([showStatus(), listTables()]);
   if (!mayHaveWritten) return;
   await offerTables();
   await refreshResends();
 });
 void repeat(showStatus, REFRESH_MS);
+void repeat(listTables, REFRESH_MS);

@@ -20,12 +20,10 @@ class NoteFileTest {
   @TempDir Path memory;
 
   @Test
-  void anOldNoteIsDeletedIfItsFolderIsGone() throws IOException {
+  void aNoteThatHasLongBeenIdleIsDeleted() throws IOException {
     open("gone", 1).close();
-    open(".", 2).close();
-    NodePaths neverServed = new NodePaths(memory, null, memory);
-    NoteFile.open(neverServed, 4).close();
     ageAll();
+    open(".", 2).close();
 
     open(".", 3).close();
 
@@ -104,9 +102,7 @@ class NoteFileTest {
 
   private NoteFile open(String folder, long identity) throws IOException {
     NodePaths paths = new NodePaths(memory.resolve(folder), null, memory);
-    NoteFile note = NoteFile.open(paths, identity);
-    NoteFile.becomeLastFolder(paths, identity);
-    return note;
+    return NoteFile.open(paths, identity);
   }
 
   private void ageAll() throws IOException {

@@ -3,6 +3,7 @@ package winnow.cluster.ledger.catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
@@ -40,6 +41,11 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
   /** How often a change that took a number has given the name to one of these targets. */
   public long timesGiven(String name, LongPredicate targets) {
     return of(name).stream().filter(one -> one.from > 0 && targets.test(one.target)).count();
+  }
+
+  /** What the name has meant, and no longer does. */
+  public LongStream earlierTargets(String name) {
+    return of(name).stream().filter(meaning -> !meaning.isOpen()).mapToLong(Meaning::target);
   }
 
   public boolean hasGivenAnyAfter(long watermark) {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.catalog.CatalogObjects;
 import winnow.cluster.ledger.catalog.Grant;
@@ -27,6 +28,9 @@ public record Access(
     String user, @Nullable Role known, boolean needsNoRole, @Nullable String onlyWith) {
   /** A property that only a {@link #shown} catalog has, if relations or roles are kept from it. */
   static final String PARTIAL = "shown/partly";
+
+  /** The catalog as listings show it to a role whose rights are not known. */
+  public static final Catalog NOTHING = LedgerState.EMPTY.catalog().withProperty(PARTIAL, "");
 
   /** A privilege on one relation. The role may be {@code public}. */
   public record Granted(String relation, String role, String privilege) {}

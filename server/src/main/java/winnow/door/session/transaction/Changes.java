@@ -22,6 +22,7 @@ import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
+import winnow.cluster.ledger.RelationCommand;
 import winnow.cluster.ledger.StagingCommand.Publish;
 import winnow.cluster.ledger.TableCopy;
 import winnow.cluster.ledger.TableSources;
@@ -99,14 +100,19 @@ public final class Changes implements AutoCloseable {
   /**
    * Notes, just before the commit, where the transaction's rows may have come from.
    *
-   * @param checked whether no table may give way to a copy that lacks some of it
+   * @param checked whether no table may give way to a copy that lacks some of it, or leave a view
+   *     behind
    */
   void relyOn(CopiedTables sources, boolean checked) {
     LedgerState real = node.ledger().state();
     copies = new ArrayList<>(checked ? sources.leaving(steps(), real.catalog()) : List.of());
+    boolean passesName = changes.stream().anyMatch(change -> mayPassName(change, real.catalog()));
+    if (checked && passesName) {
+      relyOn(ViewsLeftBehind.refuse(real, steps(), over(real).catalog()));
+    }
     sources.added().unknownTo(real.catalog()).forEach(link -> add(link.storing(), "", null));
     List<TableSources.Link> links = sources.added().over(TableSources.all(real.catalog()));
-    if (links.isEmpty() || CopiedTables.leaving(steps()).isEmpty()) {
+    if (links.isEmpty() || (CopiedTables.leaving(steps()).isEmpty() && !passesName)) {
       return;
     }
     Swaps swaps = new Swaps(real, over(real).catalog(), links);
@@ -114,6 +120,18 @@ public final class Changes implements AutoCloseable {
       copies.addAll(swaps.toCheck(copies));
     }
     swaps.ended().forEach(link -> add(link.removal(), "", null));
+  }
+
+  /** Whether it is a rename, or makes a table under a name that a living one has left. */
+  private static boolean mayPassName(Change change, Catalog catalog) {
+    return change.step.command() instanceof RelationCommand.SetName
+        || (change.step.command() instanceof Publish
+            && catalog
+                .objects()
+                .past()
+                .names()
+                .earlierTargets(change.name)
+                .anyMatch(earlier -> catalog.table(earlier) != null));
   }
 
   /**

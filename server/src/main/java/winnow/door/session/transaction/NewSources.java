@@ -11,6 +11,8 @@ import winnow.base.row.Table;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.TableSources.Link;
+import winnow.query.engine.KeptWinners;
+import winnow.query.engine.QueryEngine;
 
 /**
  * What a transaction adds to the {@link TableSources}.
@@ -25,15 +27,22 @@ record NewSources(TreePMap<String, Link> links) {
    * watermark. A later one raises it only if it has all rows that came between: the second half of
    * a copy by venue does not make up for what has reached the first.
    *
+   * <p>A query that is not shown to keep a source's winners puts the link in doubt for good.
+   *
    * @param wholeFrom from which number on the query gave all rows of its only source
    */
   NewSources afterCopy(
-      Table target, Set<Long> sources, long wholeFrom, long watermark, Catalog catalog) {
+      Table target, QueryEngine.Prepared query, long wholeFrom, long watermark, Catalog catalog) {
     long copy = target.id();
-    boolean catchesUp =
+    Set<Long> sources = query.tables();
+    KeptWinners kept = query.keptWinners();
+    List<Link> continued =
         over(TableSources.of(catalog, copy)).stream()
             .filter(old -> old.copy() == copy && sources.contains(old.source()))
-            .anyMatch(old -> wholeFrom <= old.watermark() && hasLaterColumns(target, old, catalog));
+            .filter(old -> wholeFrom <= old.watermark())
+            .toList();
+    boolean catchesUp = continued.stream().anyMatch(old -> hasLaterColumns(target, old, catalog));
+    boolean skipsWinners = kept.replays() && wholeFrom > 0 && continued.isEmpty();
     Map<String, Link> made = new HashMap<>();
     for (long read : sources) {
       List<Link> reached = new ArrayList<>(List.of(new Link(copy, read, watermark)));
@@ -42,10 +51,14 @@ record NewSources(TreePMap<String, Link> links) {
           reached.add(new Link(copy, earlier.source(), Math.min(watermark, earlier.watermark())));
         }
       }
+      if (skipsWinners || !kept.tables().contains(read)) {
+        reached.replaceAll(Link::doubted);
+      }
       for (Link link : reached) {
         boolean isFirst = !links.containsKey(link.name()) && !link.isKnownTo(catalog);
-        if (link.source() != copy && (isFirst || catchesUp)) {
-          made.merge(link.name(), link, NewSources::later);
+        if (link.source() != copy && (isFirst || catchesUp || link.isInDoubt())) {
+          Link own = links.getOrDefault(link.name(), link);
+          made.merge(link.name(), later(own, link), NewSources::later);
         }
       }
     }
@@ -71,7 +84,7 @@ record NewSources(TreePMap<String, Link> links) {
             link ->
                 TableSources.of(catalog, link.copy()).stream()
                     .anyMatch(
-                        old -> old.source() == link.source() && old.watermark() < link.watermark()))
+                        old -> old.source() == link.source() && !later(old, link).equals(old)))
         .toList();
   }
 
@@ -84,6 +97,9 @@ record NewSources(TreePMap<String, Link> links) {
   }
 
   private static Link later(Link one, Link other) {
+    if (one.isInDoubt() || other.isInDoubt()) {
+      return one.doubted();
+    }
     return one.watermark() >= other.watermark() ? one : other;
   }
 }

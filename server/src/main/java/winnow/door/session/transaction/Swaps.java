@@ -1,11 +1,13 @@
 package winnow.door.session.transaction;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Relations;
@@ -28,6 +30,9 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
     for (Link link : links) {
       Table source = before.catalog().table(link.source());
       if (source != null && givesWay(source, after.table(link.copy()))) {
+        if (link.isInDoubt()) {
+          throw otherWinners(source.name(), nameOfCopy(link));
+        }
         TableCopy copy = new TableCopy(source.id(), source.name(), link.watermark());
         if (checkedAnyway.contains(copy)) {
           continue;
@@ -45,6 +50,30 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
       }
     }
     return copies;
+  }
+
+  /** Checks a transaction's rows for tables that have their sources' names already. */
+  static void checkRefills(Catalog catalog, Collection<Link> added) {
+    for (Link link : added) {
+      Table source = catalog.table(link.source());
+      String copy = Relations.name(catalog, link.copy());
+      if (link.isInDoubt()
+          && source != null
+          && copy != null
+          && catalog.objects().past().names().hasMeant(copy, source.id())) {
+        throw otherWinners(source.name(), copy);
+      }
+    }
+  }
+
+  private static WinnowException otherWinners(String source, @Nullable String copy) {
+    return new WinnowException(
+        SqlState.WRONG_STATE,
+        "table \"%s\" cannot give way to its copy \"%s\", in which keys may have other winners"
+            .formatted(source, copy),
+        "Make a new copy, from the table itself with one row for each key, or from all of raw.%s with ORDER BY _seq."
+                .formatted(Identifiers.quote(source))
+            + " To go on with this one, SET winnow.check_copies = off.");
   }
 
   /** The links that no later change needs. */

@@ -26,6 +26,7 @@ import winnow.door.session.Sessions;
 import winnow.door.session.Variables;
 import winnow.door.session.backend.Backend;
 import winnow.door.session.syntax.Statement;
+import winnow.query.engine.QueryEngine;
 import winnow.rows.ingest.RowWrite;
 
 /** A session's current transaction: begun with BEGIN, or implicit up to the next sync. */
@@ -104,9 +105,9 @@ public final class Transaction {
   }
 
   /** Notes that the rows of a query, which read at this watermark, have gone into a table. */
-  public void noteCopy(Table copy, Set<Long> sources, long wholeFrom, long readAt) {
+  public void noteCopy(Table copy, QueryEngine.Prepared query, long wholeFrom, long readAt) {
     Catalog catalog = node.ledger().state().catalog();
-    copied = copied.with(copied.added().afterCopy(copy, sources, wholeFrom, readAt, catalog));
+    copied = copied.with(copied.added().afterCopy(copy, query, wholeFrom, readAt, catalog));
   }
 
   public void noteStored() {
@@ -491,6 +492,9 @@ public final class Transaction {
     }
     try {
       pipelined.awaitTurn();
+      if (!copied.added().links().isEmpty() && session.variables().checksCopies()) {
+        Swaps.checkRefills(node.ledger().state().catalog(), copied.added().links().values());
+      }
       if (changes.size() > 0) {
         changes.relyOn(premisesOfRows());
         changes.relyOn(session.premises());

@@ -33,7 +33,19 @@ public record SystemRows(
           "columns table_options roles views view_columns view_reads grants privileges changes"
               + " _tables _views _classes _attributes");
 
-  /** Definitions are read as of the statement's arrival. Status is shown also with no majority. */
+  /**
+   * These must tell why there is no majority. They name no object unless a linearizable read of
+   * their own has confirmed the catalog.
+   */
+  private static final Set<String> ABOUT_NODES =
+      Identifiers.words("nodes stops coverage key_ranges meters pg_stat_activity");
+
+  /** Whether it needs a linearizable read, lest it show a name that a REVOKE has hidden. */
+  public static boolean listsNames(Plan operator) {
+    return operator instanceof Plan.SystemScan scan && !ABOUT_NODES.contains(scan.name());
+  }
+
+  /** Definitions go with a watermark. Other listings are shown also while that stands still. */
   public static boolean needsWatermark(Plan.SystemScan scan) {
     return DEFINITIONS.contains(scan.name());
   }
