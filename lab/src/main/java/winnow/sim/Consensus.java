@@ -109,13 +109,13 @@ public final class Consensus {
     return states.size() - 1L;
   }
 
-  int admit(Member.Place place) {
+  int admit(Member.Place place, boolean awaitsActivation) {
     long identity = world.random().nextLong();
     commit(
         state.cluster().members().isEmpty()
             ? new MemberCommand.Found(
                 1, world.random().nextLong(), Cluster.AUTOMATIC, identity, place)
-            : new MemberCommand.Join(identity, place));
+            : new MemberCommand.Join(identity, place, awaitsActivation));
     int id = state.cluster().members().lastKey();
     SimNode machine =
         world.nodes().stream()
@@ -163,6 +163,7 @@ public final class Consensus {
       voters =
           votersOf.members().values().stream()
               .filter(member -> member.phase() != Member.Phase.RETIRED)
+              .filter(member -> member.phase() != Member.Phase.JOINING)
               .limit(MAX_VOTERS)
               .map(member -> Objects.requireNonNull(machines.get(member.id())))
               .toList();

@@ -136,7 +136,7 @@ final class Nemesis {
       case ADD_NODE -> {
         if (!resized) {
           resized = true;
-          world.addNodes(1);
+          world.addNewcomer().start();
         }
       }
       case DRAIN_NODE -> drain(node);

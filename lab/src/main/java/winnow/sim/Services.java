@@ -3,6 +3,7 @@ package winnow.sim;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.RunningReads;
+import winnow.node.Activation;
 import winnow.node.DataPath;
 import winnow.query.exec.Workspace;
 import winnow.query.read.Reads;
@@ -17,6 +18,7 @@ record Services(Ingest ingest, KeyLookup lookup, Repair repair, RunningReads run
     DataPath data = DataPath.start(host, ledger);
     RunningReads running = new RunningReads();
     running.serve(host.network());
+    Activation.start(host, ledger, data.disk()::works);
     return new Services(
         data.ingest(),
         data.lookup(),

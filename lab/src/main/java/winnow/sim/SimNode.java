@@ -116,7 +116,7 @@ public final class SimNode {
   public void wipe() {
     kill();
     disk = new SimDisk(world.random().split());
-    join();
+    join(false);
   }
 
   /** Ends the process and puts back a {@link SimDisk#copy} taken from this member. */
@@ -129,8 +129,8 @@ public final class SimNode {
     return place.link();
   }
 
-  void join() {
-    id = world.consensus().admit(place);
+  void join(boolean awaitsActivation) {
+    id = world.consensus().admit(place, awaitsActivation);
   }
 
   @Override

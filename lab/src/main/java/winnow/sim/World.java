@@ -73,13 +73,22 @@ public final class World {
   public List<SimNode> addNodes(int count) {
     List<SimNode> added = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      SimNode node = new SimNode(this, nodes.size());
-      nodes.add(node);
-      added.add(node);
-      node.join();
+      added.add(join(false));
     }
     added.forEach(SimNode::start);
     return added;
+  }
+
+  /** Joins a node, and does not start it. It counts only once it has activated itself. */
+  public SimNode addNewcomer() {
+    return join(true);
+  }
+
+  private SimNode join(boolean awaitsActivation) {
+    SimNode node = new SimNode(this, nodes.size());
+    nodes.add(node);
+    node.join(awaitsActivation);
+    return node;
   }
 
   public List<SimNode> nodes() {

@@ -175,7 +175,7 @@ public final class Census {
   }
 
   /**
-   * Whether F nodes or a zone may fail, and voters and key shards are where they belong. A node
+   * Whether no newcomer is about to raise F, F nodes or a zone may fail, and voters and key shards are where they belong. A node
    * that is fetching its own files may take no rows, so it cannot stand in for one that fails, even
    * if its copies are spare ones.
    */
@@ -183,6 +183,7 @@ public final class Census {
     Cluster cluster = state.cluster();
     Redundancy whole = Redundancy.of(state, this::isWhole);
     return cluster.hasItsVoters()
+        && cluster.joining().stream().noneMatch(member -> member.up() && member.writable())
         && ZoneRule.of(cluster).allowsVoters(cluster.voters())
         && readyVoters() == cluster.voters().size()
         && mayLose(whole) == cluster.tolerance()

@@ -12,6 +12,7 @@ import winnow.rows.ingest.HolderLinks;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.Writer;
 import winnow.rows.repair.Repair;
+import winnow.rows.store.DiskHealth;
 import winnow.rows.store.LocalStore;
 import winnow.rows.store.Store;
 import winnow.verdict.round.Reports;
@@ -30,6 +31,7 @@ public record DataPath(
     Store store,
     KeyLookup lookup,
     Repair repair,
+    DiskHealth disk,
     Supplier<CompletableFuture<Census.Stock>> stock) {
   public static DataPath start(Host machine, Ledger ledger) {
     Host host = Overlay.start(machine, ledger);
@@ -54,6 +56,6 @@ public record DataPath(
                             repair.lostTables()));
     TableSizes.serve(host, ledger, store.shelf(), judging);
     Census.serve(host, ledger, stock);
-    return new DataPath(host, Writer.start(host, ledger, reports), store, judging, repair, stock);
+    return new DataPath(host, Writer.start(host, ledger, reports), store, judging, repair, store.health(), stock);
   }
 }

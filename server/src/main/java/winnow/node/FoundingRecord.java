@@ -66,7 +66,7 @@ final class FoundingRecord {
     }
     noted = cluster;
     Stream<String> others =
-        cluster.active().stream()
+        Stream.concat(cluster.active().stream(), cluster.joining().stream())
             .sorted(Comparator.comparing((Member member) -> !member.voter()))
             .map(member -> member.place().link())
             .filter(other -> !other.equals(link))

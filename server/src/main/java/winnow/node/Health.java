@@ -24,6 +24,7 @@ import winnow.door.session.upgraded.OldTables;
 import winnow.node.Lookout.Outlook;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.rows.repair.Redundancy;
+import winnow.rows.store.WriteCapacity;
 import winnow.verdict.round.Lag;
 import winnow.verdict.round.Sequencer;
 import winnow.verdict.shard.RangePlacement;
@@ -78,7 +79,7 @@ final class Health {
     gauge("winnow.copies.missing", () -> ofThoseUp(this::missingCopies));
     gauge(
         "winnow.alarms",
-        () -> listAlarms(ledger.state(), lostTables.get(), ledger.state().catalog()).size());
+        () -> listAlarms(ledger.state(), lostTables.get(), ledger.state().catalog()).size() + (ledger.leader() == Network.NOBODY ? 1 : 0));
     gauge("winnow.leader", () -> ledger.leads() ? 1 : 0);
     gauge(
         "winnow.nodes.down",
@@ -162,7 +163,7 @@ final class Health {
     Outlook outlook = coverage.outlook();
     List<String> alarms =
         listAlarms(outlook.state(), coverage.census().lostTables(), coverage.shown());
-    if (outlook.alarmed()) {
+    if (!outlook.serves()) {
       alarms.addFirst(outlook.refusal());
     }
     return String.join("; ", alarms);
@@ -170,6 +171,7 @@ final class Health {
 
   private List<String> listAlarms(LedgerState state, List<Long> lostTables, Catalog shown) {
     List<String> alarms = new ArrayList<>();
+    WriteCapacity.refusal(state, id -> !host.network().suspects(id)).ifPresent(alarms::add);
     if (Restoration.running(state.catalog()) != null) {
       alarms.add(
           "a backup is being restored, and tables are refused until winnow restore has ended");
@@ -193,6 +195,11 @@ final class Health {
       Member.LagCause cause = member.lagging();
       if (cause != null && state.cluster().lags(member.id())) {
         alarms.add("node %d lags its peers because of its %s".formatted(member.id(), cause.word()));
+      }
+    }
+    for (Member member : state.cluster().joining()) {
+      if (!member.up() || !member.writable()) {
+        alarms.add("node %d has joined, but %s".formatted(member.id(), member.up() ? "its disk takes no rows" : "does not serve"));
       }
     }
     alarms.addAll(diskAlarms(state.cluster()));

@@ -27,9 +27,8 @@ final class Lookout {
    * The ledger's state, with the members that are really up.
    *
    * @param refusal why this node cannot read the ledger; empty if it can
-   * @param alarmed whether that is because the ledger has lost entries
    */
-  record Outlook(LedgerState state, String refusal, boolean alarmed) {
+  record Outlook(LedgerState state, String refusal) {
 
     boolean serves() {
       return refusal.isEmpty();
@@ -65,24 +64,22 @@ final class Lookout {
   /** Blocks for up to a few seconds if there is no majority. */
   Outlook look() {
     String refusal = "no majority: this node cannot reach enough of the ledger's voters";
-    boolean alarmed = false;
     try {
       if (ledger.leader() != Network.NOBODY) {
         CompletableFuture<LedgerState> read =
             ledger.read().orTimeout(host.patience().millis(ASK_MILLIS), TimeUnit.MILLISECONDS);
-        return new Outlook(WinnowException.await(read), "", false);
+        return new Outlook(WinnowException.await(read), "");
       }
     } catch (WinnowException failure) {
       if (failure.state().equals(SqlState.CANCELED)) {
         throw failure;
       }
-      alarmed = failure.state().equals(SqlState.DATA_CORRUPTED);
-      refusal = alarmed ? failure.getMessage() : refusal;
+      refusal = failure.state().equals(SqlState.DATA_CORRUPTED) ? failure.getMessage() : refusal;
     }
-    return WinnowException.await(rollCall(refusal, alarmed).copy());
+    return WinnowException.await(rollCall(refusal).copy());
   }
 
-  private synchronized CompletableFuture<Outlook> rollCall(String refusal, boolean alarmed) {
+  private synchronized CompletableFuture<Outlook> rollCall(String refusal) {
     if (latest == null || host.nowMillis() - latest.atMillis() > ROLL_CALL_MILLIS) {
       LedgerState state = ledger.state();
       CompletableFuture<String> waits = whoWaits(state.cluster());
@@ -90,7 +87,7 @@ final class Lookout {
           new RollCall(
               host.nowMillis(),
               withThoseWhoAnswer(state)
-                  .thenCombine(waits, (seen, text) -> new Outlook(seen, refusal + text, alarmed)));
+                  .thenCombine(waits, (seen, text) -> new Outlook(seen, refusal + text)));
     }
     return latest.outlook();
   }

@@ -157,6 +157,7 @@ public final class Node {
                 Addresses.resolve(config.listenAt(NodeConfig.HTTP_PORT_OFFSET)),
                 tls),
             PgServer.start(host, sessions, Addresses.resolve(config.listen()), tls));
+    Activation.start(host, ledger, data.disk()::works);
     RestartMark mark = new RestartMark(host, ledger, data.stock());
     return new Serving(
         doors, system, new OrderlyStop(host, ledger, mark, doors, engine::isWorking));

@@ -16,6 +16,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.Seating;
 import winnow.cluster.overlay.ZoneRule;
+import winnow.rows.store.WriteCapacity;
 
 /** Tells whether the cluster would go on serving if a node, or all nodes of a zone, stopped now. */
 final class StopCheck {
@@ -83,14 +84,7 @@ final class StopCheck {
               1,
               "a key range would have no current copy left"));
     }
-    Seating seating = Seating.of(cluster);
-    List<Integer> takers =
-        cluster.active().stream()
-            .filter(
-                member ->
-                    member.takesCopies() && !member.restarting() && !seating.isSpared(member.id()))
-            .map(Member::id)
-            .toList();
+    List<Integer> takers = WriteCapacity.holders(cluster).stream().filter(id -> !cluster.isRestarting(id)).toList();
     needs.add(
         new Need(takers, cluster.tolerance() + 1, "too few nodes would be left to store rows"));
     needs.add(

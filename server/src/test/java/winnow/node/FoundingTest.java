@@ -75,6 +75,7 @@ class FoundingTest {
             new Machine(
                 new LocalDisk(config.folder()), network, config.settings(), meters, _ -> {});
         RaftLedger ledger = LedgerStart.of(config, host, network)) {
+      Activation.start(host, ledger, () -> true);
       use.accept(ledger);
     }
   }

@@ -56,6 +56,11 @@ public record Cluster(
     return members.get(memberId);
   }
 
+  /** The members that have yet to become active. */
+  public List<Member> joining() {
+    return members.values().stream().filter(m -> m.phase() == Member.Phase.JOINING).toList();
+  }
+
   public boolean isRetired(int id) {
     Member member = member(id);
     return member != null && member.phase() == Member.Phase.RETIRED;

@@ -55,6 +55,8 @@ public record Member(
   }
 
   public enum Phase {
+    /** Has yet to show that it serves and that its disk works. It counts for nothing. */
+    JOINING,
     ACTIVE,
     /** Still serves what it has, while that moves to other nodes. */
     DRAINING,

@@ -33,22 +33,48 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
-  /** Adds a member, and retires the one that had its address. */
-  record Join(long identity, Member.Place place) implements MemberCommand {
+  /**
+   * Adds a member, and retires the one that had its address. It is active at once if that one was,
+   * so that a replacement never lowers F.
+   *
+   * @param awaitsActivation whether it is otherwise only joining, until {@link Activate}
+   */
+  record Join(long identity, Member.Place place, boolean awaitsActivation) implements MemberCommand {
+    /** The level from which members can be joining. */
+    public static final int LEVEL_OF_ACTIVATION = 3;
+
+    /** Of a member that is active at once. */
+    public Join(long identity, Member.Place place) {
+      this(identity, place, false);
+    }
+
     @Override
     public LedgerState apply(LedgerState state) {
       Cluster cluster = state.cluster();
       if (cluster.members().values().stream().anyMatch(m -> m.identity() == identity)) {
         return state;
       }
+      boolean isActive = !awaitsActivation;
       for (Member old : cluster.members().values()) {
         if (old.place().link().equals(place.link())) {
+          isActive |= old.phase() == Member.Phase.ACTIVE;
           cluster = cluster.with(old.in(Member.Phase.RETIRED));
         }
       }
       int id = cluster.members().lastKey() + 1;
-      return state.with(
-          cluster.with(new Member(id, identity, place, Member.Phase.ACTIVE, true, true, false)));
+      Member.Phase phase = isActive ? Member.Phase.ACTIVE : Member.Phase.JOINING;
+      return state.with(cluster.with(new Member(id, identity, place, phase, true, true, false)));
+    }
+  }
+
+  /** A joining member serves, and its disk works. One that is draining by now goes on doing so. */
+  record Activate(int member) implements MemberCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Member joined = find(state, member);
+      return joined.phase() == Member.Phase.JOINING
+          ? put(state, joined.in(Member.Phase.ACTIVE))
+          : state;
     }
   }
 

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import winnow.rows.store.WriteCapacity;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
@@ -117,7 +119,8 @@ public final class HttpServer implements Door.Protocol {
     guard.checkOrigin(exchange);
     switch (url.route()) {
       case "GET /health" -> text(exchange, TEXT, "up\n");
-      case "GET /ready" -> ready(pipe, exchange);
+      case "GET /ready" -> ready(pipe, exchange, true);
+      case "GET /ready/reads" -> ready(pipe, exchange, false);
       default -> {
         Session.Login login = guard.login(exchange);
         pipe.admit();
@@ -199,7 +202,7 @@ public final class HttpServer implements Door.Protocol {
     }
   }
 
-  private void ready(Pipe pipe, Exchange exchange) {
+  private void ready(Pipe pipe, Exchange exchange, boolean forWrites) {
     pipe.requireOpenDoor();
     boolean hasMajority =
         node.ledger()
@@ -214,6 +217,10 @@ public final class HttpServer implements Door.Protocol {
           hasMajority ? "the watermark is behind" : "this node cannot reach a majority");
     }
     Restoration.requireNone(node.ledger().state().catalog());
+    Optional<String> refusal = forWrites ? WriteCapacity.refusal(node.ledger().state(), id -> !node.host().network().suspects(id)) : Optional.empty();
+    if (refusal.isPresent()) {
+      throw new WinnowException(SqlState.UNAVAILABLE, refusal.get());
+    }
     text(exchange, TEXT, "ready\n");
   }
 

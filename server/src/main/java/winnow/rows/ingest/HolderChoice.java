@@ -15,6 +15,7 @@ import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.overlay.Routes;
 import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.Loads;
+import winnow.rows.store.WriteCapacity;
 import winnow.verdict.round.Pace;
 
 /** Where this writer puts new extents, given the ledger and its own bad experiences. */
@@ -109,17 +110,12 @@ final class HolderChoice {
     return among.withSecondZone(enough, ledger.self(), usable);
   }
 
-  /** Whether every key range has a copy with room for more keys. */
   @SuppressWarnings("ReferenceEquality") // The ledger never changes either in place.
   private boolean keysHaveRoom() {
     LedgerState state = ledger.state();
     Cluster cluster = state.cluster();
     if (keyRoom == null || keyRoom.cluster != cluster || keyRoom.map != state.keyMap()) {
-      boolean enough =
-          state.keyMap().ranges().stream()
-              .map(KeyMap.Range::copies)
-              .allMatch(nodes -> nodes.stream().anyMatch(id -> cluster.hasRoomFor(id, Lack.KEYS)));
-      keyRoom = new KeyRoom(cluster, state.keyMap(), enough);
+      keyRoom = new KeyRoom(cluster, state.keyMap(), WriteCapacity.keysHaveRoom(state));
     }
     return keyRoom.enough;
   }

@@ -121,6 +121,24 @@ public final class DiskHealth {
     loop.execute(this::publish);
   }
 
+  /** Whether it has room for rows, and has just taken a synced write. */
+  public boolean works() {
+    if (full || failing) {
+      return false;
+    }
+    try {
+      probe();
+      return true;
+    } catch (UncheckedIOException failure) {
+      failed(failure);
+      return false;
+    }
+  }
+
+  private void probe() {
+    host.disk().replace(Draft.FOLDER + "/probe", new byte[PROBE_BYTES]);
+  }
+
   private void measure() {
     update(room::measure);
   }
@@ -143,7 +161,7 @@ public final class DiskHealth {
   private void check() {
     if (failing && host.nowMillis() - failedMillis >= PROBE_AFTER_MILLIS) {
       try {
-        host.disk().replace(Draft.FOLDER + "/probe", new byte[PROBE_BYTES]);
+        probe();
         failing = false;
         failedProbes = 0;
         LOG.info("The disk works again");

@@ -33,6 +33,7 @@ import winnow.base.host.Request;
 import winnow.base.net.NettyNetwork;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Member;
+import winnow.node.Activation;
 import winnow.cluster.raft.membership.NodeIdentity;
 import winnow.cluster.raft.membership.Occupant;
 import winnow.cluster.raft.membership.VoterRecord;
@@ -177,6 +178,7 @@ public final class TestNode {
                     if (cluster.keepsVoterRecords && !cluster.recordsNothingApplied) {
                       record.follow(host, running);
                     }
+                    Activation.start(host, running, () -> true);
                     started.complete(running);
                   } catch (RuntimeException failure) {
                     started.completeExceptionally(failure);

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.MemberCommand;
 import winnow.Logs;
 import winnow.base.host.Network;
 import winnow.base.net.Credentials;
@@ -370,6 +372,8 @@ class HttpTest {
     useTls();
     String basic = "Basic " + Base64.getEncoder().encodeToString("r:pass:word".getBytes(UTF_8));
     assertThat(get("/health")).isEqualTo("200 up");
+    assertThat(get("/ready/reads")).isEqualTo("200 ready");
+    node.propose(new MemberCommand.Found(1, 1, 0, 1, new Member.Place("a", "a", "a", ""))).join();
     assertThat(get("/ready")).isEqualTo("200 ready");
     assertThat(get("/metrics")).startsWith("401");
     assertThat(get("/metrics", "Authorization", basic)).contains("winnow_client_statements_total");

@@ -1,0 +1,85 @@
+package winnow.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.ProcessCluster;
+
+class FailedJoinsTest {
+  @Test
+  @Timeout(300)
+  void nodesThatCannotBindTheirPortsCountOnlyOnceTheyServe(@TempDir Path dir) throws Exception {
+    int port = ProcessCluster.freePort(7);
+    try (ProcessCluster cluster = new ProcessCluster(dir, 3, port, Map.of());
+        Connection db = cluster.up("300m", List.of()).connect(0)) {
+      execute(db, "CREATE TABLE t (k int PRIMARY KEY)");
+      for (int node = 3; node < 7; node++) {
+        List<String> start = ProcessCluster.command("node", "--dir=" + cluster.folder(node), "--listen=127.0.0.1:" + (port + node), "--join=127.0.0.1:" + port, "--memory=300m");
+        start.addAll(1, List.of("-Xmx256m", "--add-modules=jdk.incubator.vector"));
+        try (ServerSocket _ = new ServerSocket(port + node, 1, InetAddress.getLoopbackAddress())) {
+          assertThatThrownBy(() -> ProcessCluster.run(start, Map.of())).hasMessageContaining("in use");
+        }
+        execute(db, "INSERT INTO t VALUES (" + node + ")");
+      }
+
+      assertThat(number(db, "SELECT count(*) FROM sys.nodes WHERE phase = 'joining' AND NOT voter"))
+          .isEqualTo(4);
+      assertThat(number(db, "SELECT tolerance FROM sys.coverage")).isEqualTo(1);
+      await(db, "alarms LIKE '%node 7 has joined, but does not serve%'");
+      assertThat(get(port, "/ready").statusCode()).isEqualTo(200);
+
+      cluster.start(3);
+      cluster.start(4);
+      await(db, "tolerance = 2 AND settled");
+      assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(4);
+    }
+  }
+
+  @Test
+  @Timeout(180)
+  void refusedWritesRaiseAnAlarmAndTheNodeIsReadyOnlyForReads(@TempDir Path dir) throws Exception {
+    int port = ProcessCluster.freePort(1);
+    try (ProcessCluster cluster = new ProcessCluster(dir, 1, port, Map.of());
+        Connection db = cluster.up("300m", List.of()).connect(0)) {
+      execute(db, "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
+    }
+    try (ProcessCluster cluster = new ProcessCluster(dir, 1, port, Map.of());
+        Connection db = cluster.up("300m", List.of("store.reserveBytes=" + (1L << 50))).connect(0)) {
+      await(db, "alarms LIKE 'writes are refused: too few nodes can store rows (0 of the 1 needed)%'");
+      assertThatThrownBy(() -> execute(db, "INSERT INTO t VALUES (2)")).hasMessageContaining("too few");
+      assertThat(get(port, "/ready").statusCode()).isEqualTo(503);
+      assertThat(get(port, "/ready").body()).contains("writes are refused");
+      assertThat(get(port, "/ready/reads").statusCode()).isEqualTo(200);
+      assertThat(rows(db, "TABLE t")).containsExactly("1");
+    }
+  }
+
+  private static void await(Connection db, String condition) throws Exception {
+    while (number(db, "SELECT count(*) FROM sys.coverage WHERE " + condition) == 0) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static HttpResponse<String> get(int port, String path) throws Exception {
+    URI address = URI.create("http://127.0.0.1:" + (port + NodeConfig.HTTP_PORT_OFFSET) + path);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(HttpRequest.newBuilder(address).build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}
