@@ -16,6 +16,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The users' own certificates](own-certificates.md)
 - [Numbered fields, and a level for the cluster](numbered-fields.md)
 - [Rolling restarts, and a codec that keeps to the level](rolling-restarts.md)
+- [A newcomer counts only once it works](joining.md)
 - [Quick cuts](quick-cuts.md)
 - [The catalog's identities and past](catalog-past.md)
 - [Tables from before an upgrade](old-tables.md)

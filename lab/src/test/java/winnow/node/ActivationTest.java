@@ -17,7 +17,8 @@ class ActivationTest {
       new World(
           1,
           new Settings(Map.of()),
-          (host, ledger) -> Activation.start(host, ledger, DataPath.start(host, ledger).disk()::works));
+          (host, ledger) ->
+              Activation.start(host, ledger, DataPath.start(host, ledger).disk()::works));
   private final List<SimNode> founders = world.addNodes(4);
 
   @Test

@@ -30,10 +30,17 @@ class FailedJoinsTest {
         Connection db = cluster.up("300m", List.of()).connect(0)) {
       execute(db, "CREATE TABLE t (k int PRIMARY KEY)");
       for (int node = 3; node < 7; node++) {
-        List<String> start = ProcessCluster.command("node", "--dir=" + cluster.folder(node), "--listen=127.0.0.1:" + (port + node), "--join=127.0.0.1:" + port, "--memory=300m");
+        List<String> start =
+            ProcessCluster.command(
+                "node",
+                "--dir=" + cluster.folder(node),
+                "--listen=127.0.0.1:" + (port + node),
+                "--join=127.0.0.1:" + port,
+                "--memory=300m");
         start.addAll(1, List.of("-Xmx256m", "--add-modules=jdk.incubator.vector"));
         try (ServerSocket _ = new ServerSocket(port + node, 1, InetAddress.getLoopbackAddress())) {
-          assertThatThrownBy(() -> ProcessCluster.run(start, Map.of())).hasMessageContaining("in use");
+          assertThatThrownBy(() -> ProcessCluster.run(start, Map.of()))
+              .hasMessageContaining("in use");
         }
         execute(db, "INSERT INTO t VALUES (" + node + ")");
       }
@@ -60,9 +67,13 @@ class FailedJoinsTest {
       execute(db, "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)");
     }
     try (ProcessCluster cluster = new ProcessCluster(dir, 1, port, Map.of());
-        Connection db = cluster.up("300m", List.of("store.reserveBytes=" + (1L << 50))).connect(0)) {
-      await(db, "alarms LIKE 'writes are refused: too few nodes can store rows (0 of the 1 needed)%'");
-      assertThatThrownBy(() -> execute(db, "INSERT INTO t VALUES (2)")).hasMessageContaining("too few");
+        Connection db =
+            cluster.up("300m", List.of("store.reserveBytes=" + (1L << 50))).connect(0)) {
+      await(
+          db,
+          "alarms LIKE 'writes are refused: too few nodes can store rows (0 of the 1 needed)%'");
+      assertThatThrownBy(() -> execute(db, "INSERT INTO t VALUES (2)"))
+          .hasMessageContaining("too few");
       assertThat(get(port, "/ready").statusCode()).isEqualTo(503);
       assertThat(get(port, "/ready").body()).contains("writes are refused");
       assertThat(get(port, "/ready/reads").statusCode()).isEqualTo(200);
@@ -79,7 +90,8 @@ class FailedJoinsTest {
   private static HttpResponse<String> get(int port, String path) throws Exception {
     URI address = URI.create("http://127.0.0.1:" + (port + NodeConfig.HTTP_PORT_OFFSET) + path);
     try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(HttpRequest.newBuilder(address).build(), HttpResponse.BodyHandlers.ofString());
+      return client.send(
+          HttpRequest.newBuilder(address).build(), HttpResponse.BodyHandlers.ofString());
     }
   }
 }

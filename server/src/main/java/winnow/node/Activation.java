@@ -25,6 +25,8 @@ public final class Activation {
   }
 
   /**
+   * Does nothing on a member that is active already.
+   *
    * @param diskWorks tries the disk, and may wait for it
    */
   public static void start(Host host, Ledger ledger, BooleanSupplier diskWorks) {

@@ -175,9 +175,9 @@ public final class Census {
   }
 
   /**
-   * Whether no newcomer is about to raise F, F nodes or a zone may fail, and voters and key shards are where they belong. A node
-   * that is fetching its own files may take no rows, so it cannot stand in for one that fails, even
-   * if its copies are spare ones.
+   * Whether no newcomer is about to raise F, F nodes or a zone may fail, and voters and key shards
+   * are where they belong. A node that is fetching its own files may take no rows, so it cannot
+   * stand in for one that fails, even if its copies are spare ones.
    */
   public boolean isSettled() {
     Cluster cluster = state.cluster();

@@ -56,6 +56,7 @@ public record DataPath(
                             repair.lostTables()));
     TableSizes.serve(host, ledger, store.shelf(), judging);
     Census.serve(host, ledger, stock);
-    return new DataPath(host, Writer.start(host, ledger, reports), store, judging, repair, store.health(), stock);
+    return new DataPath(
+        host, Writer.start(host, ledger, reports), store, judging, repair, store.health(), stock);
   }
 }

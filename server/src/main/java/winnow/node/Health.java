@@ -79,7 +79,9 @@ final class Health {
     gauge("winnow.copies.missing", () -> ofThoseUp(this::missingCopies));
     gauge(
         "winnow.alarms",
-        () -> listAlarms(ledger.state(), lostTables.get(), ledger.state().catalog()).size() + (ledger.leader() == Network.NOBODY ? 1 : 0));
+        () ->
+            listAlarms(ledger.state(), lostTables.get(), ledger.state().catalog()).size()
+                + (ledger.leader() == Network.NOBODY ? 1 : 0));
     gauge("winnow.leader", () -> ledger.leads() ? 1 : 0);
     gauge(
         "winnow.nodes.down",
@@ -199,7 +201,9 @@ final class Health {
     }
     for (Member member : state.cluster().joining()) {
       if (!member.up() || !member.writable()) {
-        alarms.add("node %d has joined, but %s".formatted(member.id(), member.up() ? "its disk takes no rows" : "does not serve"));
+        alarms.add(
+            "node %d has joined, but %s"
+                .formatted(member.id(), member.up() ? "its disk takes no rows" : "does not serve"));
       }
     }
     alarms.addAll(diskAlarms(state.cluster()));

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
-import winnow.cluster.overlay.Seating;
 import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.store.WriteCapacity;
 
@@ -84,7 +83,8 @@ final class StopCheck {
               1,
               "a key range would have no current copy left"));
     }
-    List<Integer> takers = WriteCapacity.holders(cluster).stream().filter(id -> !cluster.isRestarting(id)).toList();
+    List<Integer> takers =
+        WriteCapacity.holders(cluster).stream().filter(id -> !cluster.isRestarting(id)).toList();
     needs.add(
         new Need(takers, cluster.tolerance() + 1, "too few nodes would be left to store rows"));
     needs.add(

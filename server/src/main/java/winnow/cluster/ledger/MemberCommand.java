@@ -39,7 +39,8 @@ public sealed interface MemberCommand extends Command {
    *
    * @param awaitsActivation whether it is otherwise only joining, until {@link Activate}
    */
-  record Join(long identity, Member.Place place, boolean awaitsActivation) implements MemberCommand {
+  record Join(long identity, Member.Place place, boolean awaitsActivation)
+      implements MemberCommand {
     /** The level from which members can be joining. */
     public static final int LEVEL_OF_ACTIVATION = 3;
 

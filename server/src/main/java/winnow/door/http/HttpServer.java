@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import winnow.rows.store.WriteCapacity;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
@@ -37,6 +36,7 @@ import winnow.door.session.role.ShownLabels;
 import winnow.door.session.socket.Door;
 import winnow.door.session.socket.Pipe;
 import winnow.door.session.transaction.KnownOutage;
+import winnow.rows.store.WriteCapacity;
 
 /** The front door for HTTP: rows, queries, health, metrics and the console. */
 public final class HttpServer implements Door.Protocol {
@@ -217,7 +217,11 @@ public final class HttpServer implements Door.Protocol {
           hasMajority ? "the watermark is behind" : "this node cannot reach a majority");
     }
     Restoration.requireNone(node.ledger().state().catalog());
-    Optional<String> refusal = forWrites ? WriteCapacity.refusal(node.ledger().state(), id -> !node.host().network().suspects(id)) : Optional.empty();
+    Optional<String> refusal =
+        forWrites
+            ? WriteCapacity.refusal(
+                node.ledger().state(), id -> !node.host().network().suspects(id))
+            : Optional.empty();
     if (refusal.isPresent()) {
       throw new WinnowException(SqlState.UNAVAILABLE, refusal.get());
     }

@@ -11,7 +11,6 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.overlay.Routes;
 import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.Loads;

@@ -33,10 +33,10 @@ import winnow.base.host.Request;
 import winnow.base.net.NettyNetwork;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Member;
-import winnow.node.Activation;
 import winnow.cluster.raft.membership.NodeIdentity;
 import winnow.cluster.raft.membership.Occupant;
 import winnow.cluster.raft.membership.VoterRecord;
+import winnow.node.Activation;
 
 /** One node of a {@link TestCluster}: a real ledger, disk and socket, in the test's process. */
 public final class TestNode {

@@ -191,7 +191,11 @@ public final class MemberAdmission {
             .toList();
     Member.Place place =
         earlier.isEmpty() ? hello.place() : hello.place().orInZoneOf(earlier.getLast().place());
-    MemberCommand.Join join = new MemberCommand.Join(hello.identity(), place, ClusterLevel.current() >= MemberCommand.Join.LEVEL_OF_ACTIVATION);
+    MemberCommand.Join join =
+        new MemberCommand.Join(
+            hello.identity(),
+            place,
+            ClusterLevel.current() >= MemberCommand.Join.LEVEL_OF_ACTIVATION);
     List<Integer> replaced =
         earlier.stream()
             .filter(old -> old.phase() != Member.Phase.RETIRED)
