@@ -267,7 +267,7 @@ class ExpiryTest {
     fill();
     execute(db, "CREATE TABLE jobs (name bigint, part int, at bigint, PRIMARY KEY (name, part))");
     for (long at : List.of(0L, cut - 1, cut)) {
-      execute(db, "INSERT INTO jobs VALUES (%d, 1, %1$d), (%1$d, 2, 9999)".formatted(at));
+      execute(db, "INSERT INTO jobs VALUES (%d, 1, %1$d), (%1$d, 2, 3000)".formatted(at));
     }
     execute(db, "CREATE VIEW ranked AS SELECT _seq AS seq, rank() OVER (ORDER BY id) AS r FROM t");
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
@@ -329,13 +329,17 @@ class ExpiryTest {
             "t, one WHERE t._seq + n > #",
             "t WHERE _seq - (SELECT # * n FROM one) >= 0",
             "t WHERE _seq > (SELECT # * n FROM one) - (SELECT max(n) FROM one)",
-            "(SELECT _seq + 1 AS next FROM t ORDER BY id LIMIT 9999) x, one WHERE next > # * n")) {
-      assertRefusedOnlyBelowTheFloor("SELECT count(*) FROM " + rows);
+            "(SELECT _seq + 1 AS next, _seq FROM t ORDER BY id LIMIT 9999) t, one WHERE next > # * n")) {
+      String count = "SELECT count(*) FROM " + rows;
+      refused(EXPIRED, db, count.replace("#", Long.toString(cut - 1)));
+      String bounded = count + " AND t._seq >= #";
+      refused(EXPIRED, db, bounded.replace("#", Long.toString(cut - 1)));
+      assertThat(number(db, bounded.replace("#", Long.toString(cut)))).as(rows).isEqualTo(1500);
     }
     String bucket = "SELECT count(*) FROM raw.t WHERE _seq / 1000 = ";
     refused(EXPIRED, db, bucket + 1);
     refused(EXPIRED, db, "SELECT * FROM t WHERE div(_seq, 1000) IN (1, 2)");
-    assertThat(number(db, bucket + 2)).isEqualTo(1000);
+    assertThat(number(db, bucket + "2 AND _seq >= 0")).isEqualTo(1000);
   }
 
   @Test
@@ -366,8 +370,10 @@ class ExpiryTest {
             "sum(CASE WHEN _seq >= 100 THEN 1 ELSE 100 END) FROM t",
             "sum(CASE WHEN _seq < 100 THEN 1 ELSE 0 END) + 1500 FROM t",
             "count(*) - count(*) FILTER (WHERE _seq < 100) FROM t",
-            "count(*) FILTER (WHERE _seq >= 100) FROM t WHERE _seq >= " + cut)) {
-      assertThat(number(db, "SELECT " + count)).as(count).isEqualTo(1500);
+            "count(*) FILTER (WHERE _seq >= 100) FROM t",
+            "count(_seq > 100) FROM t")) {
+      refused(EXPIRED, db, "SELECT " + count);
+      assertThat(number(db, "SELECT " + count + " WHERE _seq >= 0")).as(count).isEqualTo(1500);
     }
   }
 
@@ -383,15 +389,22 @@ class ExpiryTest {
             "WHERE _seq > (SELECT max(_seq) FROM t WHERE id = #)",
             "WHERE _seq > (SELECT _seq FROM t WHERE id = (SELECT max(#) FROM sys.tables))",
             "WHERE _seq > (SELECT _seq FROM keys.t WHERE id = #)",
-            "WHERE EXISTS (SELECT FROM keys.t k WHERE k.id = # AND t._seq > k._seq)",
             "JOIN t seen ON t._seq > seen._seq WHERE seen.id = #",
-            ", t seen, jobs WHERE name = # AND seen.id = last_id AND t._seq > seen._seq",
-            "JOIN raw.t seen ON t._seq > seen._seq WHERE seen.id = #",
+            "WHERE _seq > (SELECT _seq FROM t WHERE note = md5('#'))",
             ", (SELECT _seq AS at FROM keys.t WHERE id <= # ORDER BY id DESC LIMIT 1) k WHERE _seq > at")) {
       String count = "SELECT count(*) FROM t " + rows;
       refused(EXPIRED, db, count.replace("#", "7"));
       assertThat(number(db, count.replace("#", "2000"))).as(rows).isEqualTo(1000);
-      assertThat(number(db, count.replace("#", "0"))).as(rows).isZero();
+      refused(EXPIRED, db, count.replace("#", "0"));
+    }
+    for (String rows :
+        List.of(
+            "WHERE EXISTS (SELECT FROM keys.t k WHERE k.id = # AND t._seq > k._seq)",
+            ", t seen, jobs WHERE name = # AND seen.id = last_id AND t._seq > seen._seq",
+            "JOIN raw.t seen ON t._seq > seen._seq WHERE seen.id = #")) {
+      String count = "SELECT count(*) FROM t " + rows;
+      refused(EXPIRED, db, count.replace("#", "7"));
+      assertThat(number(db, count.replace("#", "2000") + " AND t._seq >= 0")).isEqualTo(1000);
     }
   }
 
@@ -441,27 +454,16 @@ class ExpiryTest {
               "mine WHERE seq > (SELECT seq FROM mine WHERE id = -7)",
               "ids WHERE seq > (SELECT max(id + 0 * seq) FROM ids WHERE id < 800)",
               "no_rows WHERE seq >= at",
-              "no_rows WHERE seq - at >= 0",
               "mine WHERE seq >= (SELECT max(at) - 1900 FROM work)",
               "behind")) {
         assertThatThrownBy(() -> rows(clerk, "SELECT * FROM " + rows), rows)
             .hasFieldOrPropertyWithValue("SQLState", EXPIRED)
             .hasMessageContaining("only rows that a view hides could tell");
       }
+      assertThat(refused(EXPIRED, clerk, "SELECT * FROM no_rows WHERE seq - at >= 0")).doesNotContain("777");
       assertThat(rows(clerk, "SELECT id FROM mine WHERE seq >= (SELECT min(at) FROM work)"))
           .hasSize(2);
     }
-  }
-
-  @Test
-  void aComparisonThatIsOnlyCountedIsNoBound() throws Exception {
-    fill();
-    execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
-    assertThat(number(db, "SELECT count(_seq > 100) FROM t")).isEqualTo(1500);
-    assertThat(number(db, "SELECT count(b) FROM (SELECT NOT _seq < 100 AS b FROM t LIMIT 9999) x"))
-        .isEqualTo(1500);
-    refused(EXPIRED, db, "SELECT count(_seq > 100 OR NULL) FROM t");
-    refused(EXPIRED, db, "SELECT count(CASE WHEN _seq > 100 THEN id END > 0) FROM t");
   }
 
   @Test
@@ -480,7 +482,7 @@ class ExpiryTest {
   }
 
   @Test
-  void aReadThatMissesNoRowIsNotTakenForAFollower() throws Exception {
+  void anyConditionIsAPlainFilterBesideAPlainBound() throws Exception {
     fill();
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);
     for (String condition :
@@ -496,7 +498,7 @@ class ExpiryTest {
             "_seq - amount >= 100",
             "_seq * -1 > -9999 AND 9999 - _seq > 100 AND _seq % 4 >= 0",
             "EXISTS (SELECT FROM keys.t k WHERE k.id < 7 AND t._seq - k._seq > 0)")) {
-      assertThat(number(db, "SELECT count(*) FROM t WHERE " + condition))
+      assertThat(number(db, "SELECT count(*) FROM t WHERE (" + condition + ") AND _seq >= 0"))
           .as(condition)
           .isEqualTo(1500);
     }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.cluster.ledger.LedgerState;
 import winnow.node.EmbeddedNode;
 
@@ -50,7 +49,6 @@ class SpentPositionsTest extends OnSpendingNode {
   @ValueSource(
       strings = {
         "(SELECT _seq FROM t WHERE d = %d AND k = %d)",
-        "(SELECT _seq FROM raw.t WHERE d = %d AND k = %d)",
         "(SELECT _seq FROM keys.t WHERE d = %d AND k = %d)",
         "(SELECT max(_seq) FROM t WHERE d = %d AND k IN (%d, 0))",
         "(SELECT p._seq FROM t p JOIN jobs USING (d, k) WHERE name = '%d %d')",
@@ -62,10 +60,11 @@ class SpentPositionsTest extends OnSpendingNode {
         (SELECT _seq FROM t WHERE d = (SELECT d FROM jobs WHERE name = '%1$d %2$d')
           AND k = (SELECT k FROM jobs WHERE name = '%1$d %2$d'))"""
       })
-  void onlyASpentKeyIsRefused(String position) throws SQLException {
+  void aPositionThatFindsNoRowIsRefused(String position) throws SQLException {
     refused("72000", db, JOB + position.formatted(1, 50));
 
-    assertThat(number(db, JOB + position.formatted(2, 50))).isZero();
+    refused("72000", db, JOB + position.formatted(2, 50));
+    assertThat(number(db, JOB + position.formatted(2, 50) + " AND _seq >= 0")).isZero();
     assertThat(number(db, JOB + position.formatted(2, 4))).isEqualTo(6);
 
     for (String job :
@@ -75,9 +74,15 @@ class SpentPositionsTest extends OnSpendingNode {
             "SELECT name FROM jobs WHERE arrival_time(_seq) >= arrival_time(#)")) {
       String query = job.replace("#", position);
       refused("72000", db, query.formatted(1, 50));
-      assertThat(rows(db, query.formatted(2, 50))).as(job).isEmpty();
+      refused("72000", db, query.formatted(2, 50));
       assertThat(rows(db, query.formatted(2, 4))).as(job).hasSize(3);
     }
+  }
+
+  @Test
+  void soIsOneForWhichAResendCouldStandIn() {
+    refused("72000", db, JOB + "(SELECT _seq FROM raw.t WHERE d = 1 AND k = 50)");
+    refused("72000", db, JOB + "(SELECT _seq FROM raw.t WHERE d = 2 AND k = 4)");
   }
 
   @Test
@@ -104,30 +109,7 @@ class SpentPositionsTest extends OnSpendingNode {
   }
 
   @Test
-  void anOpenKeyThatIsSoughtByTheClockMayBeMissing() throws SQLException {
-    String job =
-        " FROM t WHERE _seq > (SELECT _seq FROM t WHERE k = 50 AND d = " + DAY_ZERO + " + 2)";
-    assertThat(rows(db, "SELECT k" + job)).isEmpty();
-
-    assertThat(rows(db, "SELECT arrival_time(_seq)" + job)).isEmpty();
-  }
-
-  @Test
-  void soMayOneWhoseDateIsComparedWithATime() throws SQLException {
-    execute(db, "CREATE TABLE days (day date PRIMARY KEY); INSERT INTO days VALUES ('2020-01-01')");
-    execute(db, "ALTER TABLE days CLOSE day BEFORE '2020-01-02'");
-    expireAll("days");
-    await("SELECT NOT EXISTS (TABLE keys.days)");
-    String job = "SELECT name FROM jobs WHERE _seq > (SELECT _seq FROM days WHERE day %s)";
-
-    assertThat(rows(db, job.formatted("> now() - interval '2 days'"))).isEmpty();
-    assertThat(rows(db, job.formatted(">= timestamp '2020-01-01 00:01'"))).isEmpty();
-    refused("72000", db, job.formatted("> timestamp '2019-12-31 23:59'"));
-    refused("72000", db, job.formatted("< now()"));
-  }
-
-  @Test
-  void soMayOneThatARoleSeeksThroughAView() throws SQLException {
+  void aRoleMaySeekItsPositionThroughAView() throws SQLException {
     execute(db, "CREATE VIEW marks AS SELECT d, k, _seq AS seq FROM t WHERE k < 1000");
     execute(db, "CREATE ROLE clerk; GRANT SELECT ON marks, jobs TO clerk");
     String job =
@@ -135,7 +117,8 @@ class SpentPositionsTest extends OnSpendingNode {
     try (Connection clerk = DriverManager.getConnection(db.getMetaData().getURL(), "clerk", "")) {
       assertThat(rows(clerk, job.formatted(4))).hasSize(3);
 
-      KnownBug.shows("a view hides", () -> assertThat(rows(clerk, job.formatted(50))).isEmpty());
+      refused("72000", clerk, job.formatted(50));
+      assertThat(rows(clerk, job.formatted(50) + " AND _seq >= 0")).isEmpty();
     }
   }
 
@@ -156,7 +139,6 @@ class SpentPositionsTest extends OnSpendingNode {
       old.set(beforeClosing);
 
       refused("72000", sql, JOB + "(SELECT _seq FROM t WHERE d = 50)");
-      assertThat(number(sql, JOB + "(SELECT _seq FROM t WHERE d = 150)")).isZero();
     }
   }
 
@@ -176,7 +158,7 @@ class SpentPositionsTest extends OnSpendingNode {
         WHERE arrival_time(_seq) > (SELECT arrival_time(_seq) FROM t WHERE d = %d AND k = 50)""";
 
     refused("72000", db, job.formatted(1));
-    assertThat(number(db, job.formatted(2))).isZero();
+    assertThat(number(db, job.formatted(2) + " AND _seq >= 0")).isZero();
   }
 
   @Test
@@ -184,13 +166,13 @@ class SpentPositionsTest extends OnSpendingNode {
     String view = "CREATE VIEW %s AS " + JOB + "(SELECT _seq FROM t WHERE d = %d AND k = %d)";
     execute(db, view.formatted("came", 1, 50));
     execute(db, view.formatted("never_came", 1, 500));
-    execute(db, view.formatted("may_come", 2, 50));
-    execute(db, "CREATE ROLE member; GRANT SELECT ON came, never_came, may_come TO member");
+    execute(db, view.formatted("kept", 2, 4));
+    execute(db, "CREATE ROLE member; GRANT SELECT ON came, never_came, kept TO member");
     try (Connection member = DriverManager.getConnection(db.getMetaData().getURL(), "member", "")) {
       assertThatThrownBy(() -> rows(member, "TABLE came")).hasMessageContaining("a view hides");
       assertThatThrownBy(() -> rows(member, "TABLE never_came"))
           .hasMessageContaining("a view hides");
-      assertThat(number(member, "TABLE may_come")).isZero();
+      assertThat(number(member, "TABLE kept")).isEqualTo(6);
     }
   }
 }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
@@ -154,12 +153,12 @@ class BackupGuardsTest {
     insert("t", 2, 1);
 
     long aFastMinute = 60 * 16_384_000L;
-    for (long position : List.of(resumed + aFastMinute, resumed + (1L << 40))) {
+    for (long position : List.of(resumed + 101, resumed + aFastMinute, resumed + (1L << 40))) {
       assertThatThrownBy(() -> number(db, follow + position))
-          .hasMessageContaining("far above all numbers of this restored cluster");
+          .hasMessageContaining("above the next number");
     }
     assertThat(number(db, follow + resumed)).isEqualTo(100);
-    assertThat(number(db, follow + (resumed + 1_000_000))).isZero();
+    assertThat(number(db, follow + (resumed + 100))).isZero();
     execute(db, "SET winnow.check_positions = off");
     assertThat(number(db, follow + (resumed + aFastMinute))).isZero();
   }
@@ -173,23 +172,24 @@ class BackupGuardsTest {
     String saved = rows(db, last).getFirst();
     run("backup", backup);
     String lost = saved;
-    // A whole second is taken for a report's time.
-    for (int day = 2; lost.equals(saved) || !lost.contains("."); day++) {
+    for (int day = 2; lost.equals(saved); day++) {
       insert("t", day, 1);
       lost = rows(db, last).getFirst();
     }
     restoreIntoANewCluster();
+    String follow = since + lost;
+    assertThatThrownBy(() -> number(db, follow)).hasMessageContaining("before the restore");
     insert("t", 2, 1);
 
-    String follow = since + lost;
-    assertThatThrownBy(() -> number(db, follow)).hasMessageContaining("in a gap");
-    assertThat(number(db, since + saved)).isEqualTo(100);
+    for (String time : List.of(lost, saved, "now() - interval '1 hour'")) {
+      assertThatThrownBy(() -> number(db, since + time)).hasMessageContaining("before the restore");
+    }
+    assertThat(number(db, since + saved + " AND _seq >= 0")).isEqualTo(100);
     assertThat(number(db, since + rows(db, last).getFirst())).isZero();
-    assertThat(number(db, since + "now() - (now() - timestamptz " + lost + ")")).isEqualTo(100);
 
     String jobs = "SELECT count(*) FROM t, (VALUES (%s), (%s)) jobs (at) WHERE %s";
     String byTime = jobs.formatted(saved, lost, "arrival_time(_seq) > at::timestamptz");
-    assertThatThrownBy(() -> number(db, byTime)).hasMessageContaining("in a gap");
+    assertThatThrownBy(() -> number(db, byTime)).hasMessageContaining("before the restore");
     String byNumber = jobs.formatted(1, 1_000_000, "_seq >= at");
     assertThatThrownBy(() -> number(db, byNumber)).hasMessageContaining("in a gap");
   }
@@ -202,9 +202,11 @@ class BackupGuardsTest {
     restoreIntoANewCluster();
     String histogram = "SELECT count(*) FROM t JOIN %s b (low) ON _seq >= low AND _seq < low + 50";
 
-    assertThat(number(db, histogram.formatted("generate_series(0, 2000, 50)"))).isEqualTo(100);
-    String listed = histogram.formatted("(VALUES (0), (50), (100), (2000))");
-    KnownBug.shows("in a gap", () -> assertThat(number(db, listed)).isEqualTo(100));
+    for (String buckets : List.of("generate_series(0, 2000, 50)", "(VALUES (0), (50), (2000))")) {
+      String query = histogram.formatted(buckets);
+      assertThatThrownBy(() -> number(db, query)).hasMessageContaining("AND _seq >= 0");
+      assertThat(number(db, query + " WHERE _seq >= 0")).isEqualTo(100);
+    }
   }
 
   @Test
@@ -221,13 +223,9 @@ class BackupGuardsTest {
     assertThat(number(db, since + recent.formatted(1))).isEqualTo(100);
     assertThat(number(db, count + "_seq > (SELECT max(_seq) - 500 FROM t)")).isEqualTo(100);
 
-    // Of two neighbouring milliseconds, at most one is a whole second.
-    String fixed = "SELECT quote_literal(" + recent + "::text)";
-    String first = since + rows(db, fixed.formatted(1)).getFirst();
-    String second = since + rows(db, fixed.formatted(2)).getFirst();
-    KnownBug.shows(
-        "in a gap",
-        () -> assertThat(number(db, first)).isEqualTo(number(db, second)).isEqualTo(100));
+    String fixed = since + rows(db, "SELECT quote_literal(" + recent.formatted(1) + "::text)").getFirst();
+    assertThatThrownBy(() -> number(db, fixed)).hasMessageContaining("AND _seq >= 0");
+    assertThat(number(db, fixed + " AND _seq >= 0")).isEqualTo(100);
   }
 
   @Test

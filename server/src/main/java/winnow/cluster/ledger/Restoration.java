@@ -33,9 +33,6 @@ public final class Restoration {
   /** Clears a restore by 0.6.0, which adds one wide gap for each restore in a cluster's descent. */
   private static final long HEAD_START = 8 * WIDE_GAP;
 
-  /** Leaves room for a reader that takes a table in slices, and looks a little past its end. */
-  private static final long JUST_AHEAD = 1000 * NUMBERS_PER_MILLI;
-
   private Restoration() {}
 
   /**
@@ -119,14 +116,6 @@ public final class Restoration {
       }
     }
     return null;
-  }
-
-  /**
-   * Whether a position must be another cluster's. Wrong clocks can make an earlier restore number
-   * above a later one, which then has no gap around that one's positions.
-   */
-  public static boolean isBeyondReach(LedgerState state, long position) {
-    return hasGaps(state.catalog()) && position > state.order().numbered() + JUST_AHEAD;
   }
 
   /**

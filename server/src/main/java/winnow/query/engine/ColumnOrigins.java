@@ -1,7 +1,5 @@
 package winnow.query.engine;
 
-import static winnow.query.engine.LowerBounds.uncast;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
@@ -35,21 +33,11 @@ final class ColumnOrigins {
     };
   }
 
-  static boolean readsRowNumber(Plan plan, Expr expr) {
-    if (!(expr instanceof Expr.Ref ref)) {
-      return expr.operands().stream().anyMatch(operand -> readsRowNumber(plan, operand));
-    }
-    if (plan instanceof Plan.Scan scan) {
-      return isColumn(ref, scan, Plan.Scan.SEQ) || isColumn(ref, scan, Plan.Scan.WINNER_SEQ);
-    }
-    List<Plan> inputs = plan.children();
-    for (int side = 0; side < inputs.size(); side++) {
-      Expr below = beneath(plan, side, ref);
-      if (below != null && readsRowNumber(inputs.get(side), below)) {
-        return true;
-      }
-    }
-    return false;
+  /** Without the casts to numbers around it. */
+  static Expr uncast(Expr expr) {
+    return expr instanceof Expr.Cast cast && cast.type().kind().isNumber()
+        ? uncast(cast.operand())
+        : expr;
   }
 
   /** Whether a plan reads one table, all of whose key columns are among some of its expressions. */

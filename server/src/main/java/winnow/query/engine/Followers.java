@@ -1,258 +1,268 @@
 package winnow.query.engine;
 
-import static winnow.query.engine.ColumnOrigins.beneath;
-import static winnow.query.engine.ColumnOrigins.holdWholeKey;
-import static winnow.query.engine.ColumnOrigins.isColumn;
-import static winnow.query.engine.ColumnOrigins.readsRowNumber;
-import static winnow.query.engine.LowerBounds.OPEN;
-import static winnow.query.engine.LowerBounds.call;
-import static winnow.query.engine.LowerBounds.uncast;
-
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.util.Set;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.query.engine.LowerBounds.All;
-import winnow.query.engine.LowerBounds.Any;
-import winnow.query.engine.LowerBounds.Bound;
-import winnow.query.engine.LowerBounds.Deferred;
-import winnow.query.engine.LowerBounds.Leaf;
-import winnow.query.engine.LowerBounds.Least;
-import winnow.query.engine.LowerBounds.Start;
-import winnow.query.plan.AggregateCall;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.query.engine.NumberUses.Bound;
+import winnow.query.engine.NumberUses.Use;
+import winnow.query.engine.VoidPositions.Span;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
-import winnow.query.sql.ViewBounds;
 
 /**
- * Refuses a statement that asks for a table's rows from one of its {@link VoidPositions}, as a job
- * does that follows the table and has fallen behind.
+ * Refuses a statement that may be a job's which follows a table from one of its {@link
+ * VoidPositions}.
  *
- * <p>It carries each condition's lower bounds down the plan to the scans, so the refusal does not
- * depend on how the plan is run.
+ * <p>A plain bound is {@code _seq >= n} with one value, which each row has to pass. It is checked,
+ * and then vouches for the other uses of those rows' numbers and times. Without one, a use passes
+ * only if it is a {@link Bound} none of whose positions is void.
  */
 final class Followers {
-  /** Each of many nested views that read a column twice doubles the bounds on it. */
-  private static final int MOST_ADDED_BOUNDS = 20_000;
+  private static final String DATA_EXCEPTION = "22";
+  private static final String ADD_A_BOUND =
+      "Add AND _seq >= n to the table's conditions. A job that follows the table gives its last position as n, and a report gives 0.";
 
   private final Query query;
-  private final StartPositions positions;
-  private final Function<Plan.Scan, VoidPositions> voidPositions;
-  private int addedBounds;
+  private final List<Use> plainBounds;
+  private final Map<Position, OptionalLong> leastCuts = new HashMap<>();
 
-  private Followers(Query query, @Nullable String view, boolean takesTimes) {
+  private Followers(Query query, List<Use> uses) {
     this.query = query;
-    this.voidPositions = scan -> new VoidPositions(query, scan, view, true);
-    this.positions = new StartPositions(query, takesTimes);
+    this.plainBounds = uses.stream().filter(this::isPlain).toList();
   }
 
-  /** Holds a planner's plan against what has happened to its tables, and to each of its views. */
+  /** Holds a planner's plan against what has happened to its tables and views. */
   static void requireStartsKept(Query query, Plan plan) {
-    ViewBounds bounds = query.viewBounds();
-    Plan marked = Objects.requireNonNullElse(bounds.marked(), plan);
-    check(query, plan, null, _ -> false);
-    bounds
-        .views()
-        .forEach(view -> check(query, marked, view, one -> bounds.isConstantOf(view, one)));
-  }
-
-  private static void check(
-      Query query, Plan plan, @Nullable String view, Predicate<Expr> isNoBound) {
-    new Followers(query, view, false)
-        .checkAllBut(plan, expr -> LowerBounds.without(expr, isNoBound));
-    if (Plans.calls(plan, "arrival_time")) {
-      new Followers(query, view, true)
-          .checkAllBut(plan, expr -> ClockBounds.without(LowerBounds.without(expr, isNoBound)));
-    }
-  }
-
-  private void checkAllBut(Plan plan, UnaryOperator<Expr> hiding) {
     if (Plans.scans(plan)
-        .anyMatch(
-            scan ->
-                voidPositions.apply(scan).mayExist()
-                    || SpentPositions.of(query, scan).mayExist())) {
-      check(withArguments(plan, hiding), OPEN);
+        .filter(scan -> scan.columns().contains(Plan.Scan.SEQ))
+        .map(scan -> VoidPositions.of(query, scan, Expr.Literal.TRUE))
+        .anyMatch(voids -> voids.exist() || voids.mayLackRows())) {
+      Plan marked = Objects.requireNonNullElse(query.viewBounds().marked(), plan);
+      List<Use> uses = NumberUses.in(withArguments(query, marked));
+      Followers followers = new Followers(query, uses);
+      followers.plainBounds.forEach(followers::checkPlain);
+      uses.stream().filter(use -> !followers.isPlain(use)).forEach(followers::check);
     }
   }
 
   /** Binding it would also rewrite aggregates with DISTINCT, and hide their conditions. */
-  private Plan withArguments(Plan plan, UnaryOperator<Expr> hiding) {
-    return plan.map(
-        input -> withArguments(input, hiding),
-        expr ->
-            query
-                .execution()
-                .foldIfSafe(
-                    plan instanceof Plan.Scan scan ? filterOf(scan, hiding) : hiding.apply(expr)));
+  private static Plan withArguments(Query query, Plan plan) {
+    return plan.map(input -> withArguments(query, input), expr -> folded(query, expr));
   }
 
-  /** Terms on other columns than {@code _seq} stay readable, since they may seek a position. */
-  private static Expr filterOf(Plan.Scan scan, UnaryOperator<Expr> hiding) {
-    return Expr.and(
-        scan.filter().conjuncts().stream()
-            .map(term -> readsRowNumber(scan, term) ? hiding.apply(term) : term)
-            .toList());
+  /** Folding a whole comparison would drop its view's mark. */
+  private static Expr folded(Query query, Expr expr) {
+    return expr.columns().isEmpty()
+        ? query.execution().foldIfSafe(expr)
+        : expr.mapOperands(operand -> folded(query, operand));
   }
 
-  private void check(Plan plan, Start above) {
-    Expr condition =
-        switch (plan) {
-          case Plan.Scan scan -> scan.filter();
-          case Plan.Filter filter -> filter.condition();
-          case Plan.Join join -> join.residual();
-          default -> Expr.Literal.TRUE;
-        };
-    Start start = new All(List.of(above, LowerBounds.of(condition, true)));
-    if (plan instanceof Plan.Scan scan) {
-      WinnowException refusal = voidPositions.apply(scan).refusal(firstSeq(start, scan));
-      if (refusal != null) {
-        throw refusal;
+  private boolean isPlain(Use use) {
+    return use.bound() instanceof Bound bound
+        && isOutright(bound)
+        && bound.isLower()
+        && !bound.byTime();
+  }
+
+  /** A hidden position is kept apart, since a reader's own bound beside it could measure it. */
+  private boolean isOutright(Bound bound) {
+    return bound.isRequired()
+        && bound.markers().isEmpty()
+        && bound.position().isSingle()
+        && !bound.position().isHidden(query);
+  }
+
+  /** Of several on the same rows, the highest is the position. */
+  private void checkPlain(Use use) {
+    Bound bound = Objects.requireNonNull(use.bound());
+    for (VoidPositions voids : voidsOf(use.rows(), use)) {
+      if (voids.exist() && plainBounds.stream().noneMatch(other -> outdoes(other, use))) {
+        requireOutside(spans(voids, bound), bound, voids, false);
       }
     }
-    List<Plan> inputs = plan.children();
-    for (int i = 0; i < inputs.size(); i++) {
-      int side = i;
-      Start ofSide =
-          side == 0 && plan instanceof Plan.Join join && join.kind() == Plan.JoinKind.ANTI
-              ? new All(List.of(above, besideAllRows(UnmatchedRows.start(join))))
-              : start;
-      Start carried = ofSide.map(leaf -> counted(leafBeneath(plan, side, leaf)));
-      check(inputs.get(side), new All(List.of(carried, ofTotals(plan))));
-    }
   }
 
-  /** The bounds within an operator's aggregates, which read its input's columns. */
-  private static Start ofTotals(Plan plan) {
-    List<Start> each =
-        switch (plan) {
-          case Plan.Aggregate groups ->
-              groups.calls().stream()
-                  .map(call -> ofTotal(call.function(), call.filter(), call.arguments()))
-                  .toList();
-          case Plan.Window window ->
-              window.calls().stream()
-                  .map(call -> ofTotal(call.function(), call.filter(), call.arguments()))
-                  .toList();
-          default -> List.of();
-        };
-    return besideAllRows(new Any(each));
+  private boolean outdoes(Use higher, Use lower) {
+    return higher.rows().containsAll(lower.rows())
+        && query.viewBounds().standsBeside(higher.test(), lower.test())
+        && start(higher) > start(lower);
   }
 
-  /** A bound that leaves earlier rows in the result can be refused, but excuses no lower one. */
-  private static Start besideAllRows(Start start) {
-    return new Any(List.of(start, OPEN));
+  private long start(Use plain) {
+    return least(cut(Objects.requireNonNull(plain.bound()))).orElse(Long.MAX_VALUE);
   }
 
-  private static Start ofTotal(String function, Expr filter, List<Expr> arguments) {
-    Function<Expr, Start> reading =
-        function.equals("count") ? LowerBounds::ofCounted : LowerBounds::ofAddend;
-    Start addend = arguments.isEmpty() ? OPEN : reading.apply(arguments.getFirst());
-    return new All(List.of(LowerBounds.of(filter, true), addend));
-  }
-
-  private Start counted(Start ofOneLeaf) {
-    addedBounds += Math.max(0, ofOneLeaf.leaves() - 1);
-    if (addedBounds > MOST_ADDED_BOUNDS) {
-      throw new WinnowException(
-          SqlState.TOO_COMPLEX,
-          "the statement is too complex to tell whether it asks for expired rows by _seq");
-    }
-    return ofOneLeaf;
-  }
-
-  private Start leafBeneath(Plan plan, int side, Leaf leaf) {
-    return switch (leaf) {
-      case Bound bound -> boundBeneath(plan, side, bound);
-      case Deferred(Expr.Ref column, Function<Expr, Start> reading) -> {
-        Expr made = beneath(plan, side, column);
-        yield made == null ? OPEN : reading.apply(made);
-      }
-    };
-  }
-
-  private Start boundBeneath(Plan plan, int side, Bound bound) {
-    Expr value =
-        uncast(bound.value()) instanceof Expr.Ref ref ? valueBeneath(plan, side, ref) : null;
-    if (value == null) {
-      return OPEN;
-    }
-    Plan source = bound.source();
-    Expr position = source == null ? beneath(plan, side, bound.position()) : bound.position();
-    if (position == null && plan instanceof Plan.Join join) {
-      position = beneath(join, 1 - side, bound.position());
-      if (position != null) {
-        source = join.children().get(1 - side);
-        if (readsRowNumber(source, position)) {
-          if (seeksByKey(join, side)) {
-            return OPEN;
-          }
-        } else if (side == 0 && join.kind() == Plan.JoinKind.ANTI) {
-          return UnmatchedRows.afterLast(join, bound, value, position);
+  private void check(Use use) {
+    Bound bound = use.bound();
+    boolean isVouched = isVouched(use);
+    for (VoidPositions voids : voidsOf(use.rows(), use)) {
+      if (bound == null) {
+        if (voids.exist() && !isVouched) {
+          throw unchecked(voids, "uses _seq or arrival_time in a way that could be a position");
         }
-      } else if (bound.counts() && readsRowNumber(join.children().get(side), value)) {
-        position = positions.withOtherSideAsConstants(join, side, bound.position());
+        continue;
+      }
+      if (isOutright(bound) && !bound.isLower()) {
+        // The copy's rows are all later, so this would give none of what it once gave.
+        requireOutside(voids.replaced(bound.byTime()), bound, voids, false);
+      }
+      if (!isVouched) {
+        requireOutside(spans(voids, bound), bound, voids, true);
       }
     }
-    if (position == null) {
-      return OPEN;
+    if (bound != null && !isVouched) {
+      voidsOf(bound.markers(), use).forEach(markers -> requireMarkersKept(bound, markers));
     }
-    Start start = bound.of(value, position, source);
-    boolean isOfGroup = beneath(plan, side, uncast(bound.value())) == null;
-    return isOfGroup ? besideAllRows(start) : start;
   }
 
-  /** Such a join only asks which of a key's rows came first. */
-  private static boolean seeksByKey(Plan.Join join, int side) {
-    return holdWholeKey(
-        join.children().get(side),
-        join.keys().stream().map(key -> side == 0 ? key.left() : key.right()).toList());
+  private boolean isVouched(Use use) {
+    Set<NumberedRows> rows =
+        use.bound() instanceof Bound bound && !bound.position().isSingle()
+            ? Sets.union(use.rows(), bound.markers())
+            : use.rows();
+    return plainBounds.stream()
+        .filter(plain -> query.viewBounds().standsBeside(plain.test(), use.test()))
+        .flatMap(plain -> plain.rows().stream())
+        .anyMatch(bounded -> rows.stream().anyMatch(bounded::isKinOf));
   }
 
-  /** {@code HAVING max(_seq) >= n} asks for the groups that have rows from n on. */
-  private static @Nullable Expr valueBeneath(Plan plan, int side, Expr.Ref value) {
-    if (plan instanceof Plan.Aggregate(_, List<Expr> keys, List<AggregateCall> calls, _)
-        && !keys.isEmpty()
-        && value.index() >= keys.size()) {
-      AggregateCall call = calls.get(value.index() - keys.size());
-      return call.function().equals("max") ? call.arguments().getFirst() : null;
-    }
-    return beneath(plan, side, value);
+  private List<VoidPositions> voidsOf(Set<NumberedRows> rows, Use use) {
+    return rows.stream()
+        .filter(each -> !each.areWinners())
+        .map(each -> VoidPositions.of(query, each.scan(), use.test()))
+        .toList();
   }
 
-  private long firstSeqOf(Bound bound, VoidPositions voided) {
-    Plan source = bound.source();
-    if (source == null
-        || !new PresentPositions(voided.scan().table().id()).include(source, bound.position())) {
-      return positions.firstSeq(bound, voided);
-    }
-    VoidPositions expired = voided.onlyExpired();
-    long seq = positions.firstSeq(bound, expired);
-    return expired.refusal(seq) == null && voided.refusal(seq) != null ? 0 : seq;
-  }
-
-  /** Of several alternatives, a void one counts. It is 0 where there is no bound. */
-  private long firstSeq(Start start, Plan.Scan scan) {
-    return switch (start) {
-      case Bound bound ->
-          isColumn(bound.value(), scan, Plan.Scan.SEQ)
-              ? firstSeqOf(bound, voidPositions.apply(scan))
-              : 0;
-      case Deferred _ -> 0;
-      case All all -> all.terms().stream().mapToLong(term -> firstSeq(term, scan)).max().orElse(0);
-      case Least least ->
-          least.terms().stream().mapToLong(term -> firstSeq(term, scan)).min().orElse(0);
-      case Any any -> {
-        List<Long> each = any.terms().stream().map(term -> firstSeq(term, scan)).sorted().toList();
-        yield each.stream()
-            .filter(seq -> voidPositions.apply(scan).refusal(seq) != null)
-            .findFirst()
-            .orElse(each.isEmpty() ? 0 : each.getFirst());
+  private List<Span> spans(VoidPositions voids, Bound bound) {
+    boolean byTime = bound.byTime();
+    List<Span> spans = new ArrayList<>(bound.mayStart() ? voids.expired(byTime) : List.of());
+    if (voids.exist() && !isPresent(bound, voids)) {
+      spans.addAll(voids.replaced(byTime));
+      spans.addAll(byTime || bound.mayStart() ? voids.restored(byTime) : List.of());
+      if (bound.mayStart() && !byTime) {
+        spans.add(VoidPositions.ahead(nextNumber(bound)));
       }
-    };
+    }
+    return spans;
+  }
+
+  /** The position may come from another node, and a read of the past has asked no majority. */
+  private long nextNumber(Bound bound) {
+    long known = query.shared().ledger().state().order().numbered();
+    return isOutright(bound) && least(cut(bound)).orElse(0) > known
+        ? WinnowException.await(query.shared().ledger().read()).order().numbered()
+        : known;
+  }
+
+  private static boolean isPresent(Bound bound, VoidPositions voids) {
+    return new PresentPositions(voids.scan().table().id())
+        .include(bound.position().source(), bound.position().value());
+  }
+
+  /** A marker that has expired gives no position, and a copy of one gives a later position. */
+  private void requireMarkersKept(Bound bound, VoidPositions markers) {
+    if (isPresent(bound, markers)) {
+      return;
+    }
+    if (markers.mayLackRows()
+        && (!bound.position().isSingle()
+            || bound.hasDefault()
+            || leastFrom(cut(bound), Long.MIN_VALUE, markers).isEmpty())) {
+      throw bound.position().isHidden(query)
+          ? hidden(markers)
+          : new WinnowException(
+              RowFloor.EXPIRED,
+              "this read takes its position from a row of \"%s\" that may have expired"
+                  .formatted(markers.scan().table().name()),
+              ADD_A_BOUND);
+    }
+    for (Span span : markers.replaced(bound.byTime())) {
+      OptionalLong marker =
+          leastFrom(bound.position().cut(bound.byTime(), false), Long.MIN_VALUE, markers);
+      if (marker.isPresent() && marker.getAsLong() <= span.last()) {
+        throw bound.position().isHidden(query)
+            ? hidden(markers)
+            : unchecked(markers, "takes its position from a row that was numbered anew");
+      }
+    }
+  }
+
+  private void requireOutside(
+      List<Span> spans, Bound bound, VoidPositions voids, boolean mayBeVouched) {
+    for (Span span : spans) {
+      OptionalLong found = leastFrom(cut(bound), span.first(), voids);
+      if (found.isEmpty() || found.getAsLong() > span.last()) {
+        continue;
+      } else if (bound.position().isHidden(query)) {
+        throw hidden(voids);
+      }
+      throw new WinnowException(
+          span.state(),
+          "this read %s at %s, %s"
+              .formatted(
+                  bound.mayStart() ? "starts" : "ends",
+                  bound.byTime() ? "an arrival_time" : "_seq " + found.getAsLong(),
+                  span.fault()),
+          "A job that follows the table %s. %s"
+              .formatted(
+                  span.remedy(),
+                  mayBeVouched
+                      ? "A report, such as one over the last hour, can add AND _seq >= 0."
+                      : "Any other reader can SET %s = off.".formatted(QueryEngine.CHECK_POSITIONS)));
+    }
+  }
+
+  private static Position cut(Bound bound) {
+    return bound.position().cut(bound.byTime(), bound.isAfter());
+  }
+
+  private OptionalLong least(Position cut) {
+    return leastCuts.computeIfAbsent(cut, _ -> cut.leastFrom(query, Long.MIN_VALUE));
+  }
+
+  private OptionalLong leastFrom(Position cut, long lowest, VoidPositions voids) {
+    if (!cut.mayRun(query)) {
+      throw hidden(voids);
+    }
+    try {
+      OptionalLong least = least(cut);
+      if (least.isEmpty() || least.getAsLong() >= lowest) {
+        return least;
+      }
+      return cut.isSingle() ? OptionalLong.empty() : cut.leastFrom(query, lowest);
+    } catch (WinnowException failure) {
+      // The statement may guard the position, as against a zero divisor.
+      if (!failure.state().code().startsWith(DATA_EXCEPTION)) {
+        throw failure;
+      }
+      throw cut.isHidden(query)
+          ? hidden(voids)
+          : unchecked(voids, "has a position that fails by itself (" + failure.getMessage() + ")");
+    }
+  }
+
+  private static WinnowException unchecked(VoidPositions voids, String fault) {
+    return new WinnowException(
+        state(voids), "this read %s, and %s".formatted(fault, voids.cause()), ADD_A_BOUND);
+  }
+
+  /** It gives neither the position nor what is wrong with it. */
+  private static WinnowException hidden(VoidPositions voids) {
+    return new WinnowException(
+        state(voids),
+        "this read may start at a position from before an expiry, a swap or a restore, and only rows that a view hides could tell",
+        ADD_A_BOUND);
+  }
+
+  private static SqlState state(VoidPositions voids) {
+    return voids.floor() > 0 || !voids.exist() ? RowFloor.EXPIRED : SqlState.INVALID_PARAMETER;
   }
 }

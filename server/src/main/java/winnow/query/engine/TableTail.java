@@ -34,7 +34,7 @@ public record TableTail(long table, Expr start, boolean strict) {
     return scan.filter() instanceof Expr.Call(String operator, List<Expr> sides, _, _)
             && (operator.equals(">=") || operator.equals(">"))
             && ColumnOrigins.isColumn(sides.getFirst(), scan, Plan.Scan.SEQ)
-        ? new TableTail(table, LowerBounds.uncast(sides.getLast()), operator.equals(">"))
+        ? new TableTail(table, ColumnOrigins.uncast(sides.getLast()), operator.equals(">"))
         : null;
   }
 

@@ -1,9 +1,8 @@
 package winnow.query.engine;
 
-import com.google.common.collect.Range;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
@@ -12,138 +11,163 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.View;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.query.plan.Datum;
+import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
-import winnow.query.read.ExpiredRows;
 
 /**
  * The positions from which a job that follows a table cannot go on, because it would miss rows or
- * see some again: those below the floor, of an earlier table of this name, or of a cluster that a
- * restore has replaced.
+ * see some again.
  *
- * @param view the one whose replacement counts, or null for all that has happened to the table
- * @param mayBeStale false where a position is known to be of the present table and cluster
+ * @param floor 0 if the scan lacks no expired row
+ * @param replacedAt when the table, or a view of it, last took the place of another, or 0
+ * @param gaps those that restores have left
  */
-record VoidPositions(Query query, Plan.Scan scan, @Nullable String view, boolean mayBeStale) {
-  VoidPositions onlyExpired() {
-    return new VoidPositions(query, scan, view, false);
-  }
+record VoidPositions(
+    Query query, Plan.Scan scan, long floor, long replacedAt, List<Restoration.Gap> gaps) {
+  /**
+   * The numbers, or microseconds, from {@code first} to {@code last}.
+   *
+   * @param fault completes a sentence about a position among them
+   * @param remedy completes "A job that follows the table"
+   */
+  record Span(long first, long last, SqlState state, String fault, String remedy) {}
 
-  boolean ofTable() {
-    return view == null;
-  }
+  private static final String START_AGAIN = "must start again from 0";
 
-  boolean mayExist() {
-    return (mayRepeatRows() && replacedAt() > 0)
-        || (ofTable() && (floor() > 0 || (mayRepeatRows() && Restoration.hasGaps(catalog()))));
-  }
-
-  /** The ranges of the positions that a replacement or a restore has left behind. */
-  List<Range<Long>> stale() {
-    List<Range<Long>> ranges = new ArrayList<>();
-    if (mayRepeatRows() && replacedAt() > floor()) {
-      ranges.add(Range.open(floor(), replacedAt()));
+  /**
+   * @param test what the position is part of. A view's own constant came with its query, and so is
+   *     no position from before that.
+   */
+  static VoidPositions of(Query query, Plan.Scan scan, Expr test) {
+    Catalog catalog = query.state().catalog();
+    RowFloor floors = query.floorOf(scan);
+    long watermark = query.watermark();
+    long floor =
+        scan.mode() != Plan.Mode.KEYS && floors.isWholeAt(watermark) ? floors.at(watermark) : 0;
+    if (scan.mode() == Plan.Mode.EXCLUDED || scan.mode() == Plan.Mode.KEYS) {
+      // Only winners come again in a copy, or when feeds resend what a backup lacks.
+      return new VoidPositions(query, scan, floor, 0, List.of());
     }
-    if (mayRepeatRows() && ofTable()) {
-      Restoration.gaps(catalog()).stream()
-          .filter(gap -> gap.resumed() > Math.max(floor(), gap.saved()))
-          .forEach(gap -> ranges.add(Range.open(Math.max(floor(), gap.saved()), gap.resumed())));
+    long table = scan.table().id();
+    long replacedAt = PastNames.replacedAt(catalog, table, scan.table().name(), watermark);
+    for (String name : query.viewBounds().views()) {
+      View view = catalog.views().get(name);
+      if (view != null
+          && !query.viewBounds().isConstantOf(name, test)
+          && Relations.reached(catalog, view.sources()).contains(table)) {
+        long gotQuery = catalog.objects().past().of(view.id()).firstWatermark();
+        long gotName = PastNames.replacedAt(catalog, view.id(), name, watermark);
+        replacedAt = Math.max(replacedAt, Math.max(gotQuery, gotName));
+      }
     }
-    return ranges;
+    return new VoidPositions(query, scan, floor, replacedAt, Restoration.gaps(catalog));
   }
 
-  private long floor() {
-    return floor(query, scan);
+  boolean exist() {
+    return floor > 0 || replacedAt > 0 || !gaps.isEmpty();
   }
 
-  /** 0 for a scan that can have no bound below a floor. */
-  static long floor(Query query, Plan.Scan scan) {
-    RowFloor floor = query.floorOf(scan);
-    return scan.mode() != Plan.Mode.KEYS && readsNumbers(scan) && floor.isWholeAt(query.watermark())
-        ? floor.at(query.watermark())
-        : 0;
+  /** Whether a row that is sought here may be missing because it has expired, or its key has. */
+  boolean mayLackRows() {
+    return query.floorOf(scan).firstKeptAt(query.watermark()) > 0;
   }
 
-  /** Null if a read may start here. From 0, or from the floor, it asks for all that is left. */
-  @Nullable WinnowException refusal(long firstSeq) {
-    if (ofTable() && firstSeq > 0 && firstSeq < floor()) {
-      return ExpiredRows.missedByFollower(scan.table(), firstSeq, floor());
-    } else if (firstSeq <= floor() || !mayRepeatRows()) {
-      return null;
-    } else if (firstSeq < replacedAt()) {
-      return refusal(
-          firstSeq,
-          "but \"%s\", or a view of it, took the place of another at %d"
-              .formatted(scan.table().name(), replacedAt()),
-          "must start again from 0");
+  /** Completes a sentence that says why positions are checked. */
+  String cause() {
+    if (floor > 0 || !exist()) {
+      return "rows of \"%s\" have expired".formatted(name());
     }
-    if (Restoration.isBeyondReach(query.shared().ledger().state(), firstSeq)) {
-      return refusal(
-          firstSeq, "far above all numbers of this restored cluster", "must start again from 0");
-    }
-    Restoration.Gap gap = ofTable() ? Restoration.gapAround(catalog(), firstSeq) : null;
-    return gap == null
-        ? null
-        : refusal(
-            firstSeq,
-            "in a gap that the restore of a backup left",
-            "must undo what it made of the rows from %d on, and go on from there"
-                .formatted(gap.saved()));
+    return replacedAt > 0 ? replacement() : "the cluster was restored from a backup";
   }
 
-  private static WinnowException refusal(long firstSeq, String fault, String remedy) {
-    return new WinnowException(
+  /** From 0, or from the floor, a read asks for all that is left. */
+  List<Span> replaced(boolean byTime) {
+    return replacedAt == 0
+        ? List.of()
+        : List.of(
+            new Span(
+                byTime ? Long.MIN_VALUE + 1 : floor + 1,
+                byTime ? noEarlierThan(replacedAt - 1) : replacedAt - 1,
+                SqlState.INVALID_PARAMETER,
+                "from before " + replacement(),
+                START_AGAIN));
+  }
+
+  /** A time from before the cluster's first row asks for all that is left, as 0 does. */
+  List<Span> expired(boolean byTime) {
+    return floor == 0
+        ? List.of()
+        : List.of(
+            new Span(
+                byTime ? arrivalOf(0).orElse(Long.MIN_VALUE) + 1 : 1,
+                byTime ? noEarlierThan(floor - 1) : floor - 1,
+                RowFloor.EXPIRED,
+                "but the rows of \"%s\" below %d have expired".formatted(name(), floor),
+                "may have missed rows. It can go on from " + floor));
+  }
+
+  /** The times of the rows that a backup lacks are gone, so any earlier time may be one. */
+  List<Span> restored(boolean byTime) {
+    List<Span> spans = new ArrayList<>();
+    for (Restoration.Gap gap : gaps) {
+      if (!byTime || gap.resumed() <= query.watermark()) {
+        spans.add(
+            new Span(
+                byTime ? Long.MIN_VALUE + 1 : Math.max(floor, gap.saved()) + 1,
+                byTime ? noEarlierThan(gap.resumed()) : gap.resumed() - 1,
+                SqlState.INVALID_PARAMETER,
+                byTime
+                    ? "from before the restore of a backup"
+                    : "in a gap that the restore of a backup left",
+                "must undo what it made of the rows from %d on, and go on from there"
+                    .formatted(gap.saved())));
+      }
+    }
+    return spans;
+  }
+
+  /** Only another cluster can have given these, such as an earlier restore with a wrong clock. */
+  static Span ahead(long nextNumber) {
+    return new Span(
+        nextNumber + 1,
+        Long.MAX_VALUE,
         SqlState.INVALID_PARAMETER,
-        "this read starts at _seq %d, %s".formatted(firstSeq, fault),
-        "A job that follows the table %s. Any other reader can SET %s = off."
-            .formatted(remedy, QueryEngine.CHECK_POSITIONS));
+        "above the next number that this cluster will give",
+        START_AGAIN);
   }
 
-  /** It gives neither the position nor what is wrong with it. */
-  WinnowException refusalOfHidden() {
-    if (floor() > 0 || !mayExist()) {
-      return ExpiredRows.positionIsHidden();
+  private String replacement() {
+    return "\"%s\", or a view of it, took the place of another at %d".formatted(name(), replacedAt);
+  }
+
+  private String name() {
+    return scan.table().name();
+  }
+
+  /** The time of a number. Where that is unknown, the next one's or the present stands in. */
+  private long noEarlierThan(long seq) {
+    Restoration.Gap gap = Restoration.gapAround(query.state().catalog(), seq + 1);
+    return arrivalOf(seq)
+        .orElseGet(
+            () ->
+                arrivalOf(gap == null ? seq + 1 : gap.resumed())
+                    .orElse(query.context().nowMicros() - 1));
+  }
+
+  private OptionalLong arrivalOf(long seq) {
+    Expr time = Position.call("arrival_time", Position.number(seq));
+    try {
+      Plan known = query.bound(new Plan.Values(List.of(List.of(time)), List.of(time.type())));
+      return known.exprs().getFirst() instanceof Expr.Literal(Datum.Word(long micros), _)
+          ? OptionalLong.of(micros)
+          : OptionalLong.empty();
+    } catch (WinnowException failure) {
+      // A backup may have lacked that page of times.
+      if (failure.state().equals(SqlState.INVALID_PARAMETER)) {
+        return OptionalLong.empty();
+      }
+      throw failure;
     }
-    return new WinnowException(
-        SqlState.INVALID_PARAMETER,
-        "this read takes its start from rows that a view hides, and that may be from before a restore or a replacement of the table",
-        "Give the position as a number. A reader that follows nothing can SET %s = off."
-            .formatted(QueryEngine.CHECK_POSITIONS));
-  }
-
-  /** When the table, or the view if it reads the table, took its name or got its query. */
-  private long replacedAt() {
-    if (view == null) {
-      return replacedAt(scan.table().id(), scan.table().name());
-    }
-    View found = catalog().views().get(view);
-    return found != null
-            && Relations.reached(catalog(), found.sources()).contains(scan.table().id())
-        ? Math.max(
-            catalog().objects().past().of(found.id()).firstWatermark(),
-            replacedAt(found.id(), view))
-        : 0;
-  }
-
-  /** At a watermark before it had its name, the read has found it by another. */
-  private long replacedAt(long id, String name) {
-    return PastNames.namedSince(catalog(), name) <= query.watermark()
-        ? PastNames.replacedAt(catalog(), id, name)
-        : 0;
-  }
-
-  /** Only winners come again in a copy, or when feeds resend what a backup lacks. */
-  private boolean mayRepeatRows() {
-    return mayBeStale
-        && scan.mode() != Plan.Mode.EXCLUDED
-        && scan.mode() != Plan.Mode.KEYS
-        && readsNumbers(scan);
-  }
-
-  private static boolean readsNumbers(Plan.Scan scan) {
-    return scan.columns().contains(Plan.Scan.SEQ);
-  }
-
-  private Catalog catalog() {
-    return query.state().catalog();
   }
 }

@@ -1,6 +1,5 @@
 package winnow.query.read;
 
-import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.LedgerState;
@@ -55,7 +54,7 @@ public final class ExpiredRows {
     }
   }
 
-  public static boolean mayPassSpentKeys(Pushdown pushdown, TableLifetime lifetime) {
+  private static boolean mayPassSpentKeys(Pushdown pushdown, TableLifetime lifetime) {
     long bound = lifetime.spent().bound();
     return bound != ClosedPeriod.NO_BOUND
         && lifetime.floor().freed() > 0
@@ -65,31 +64,6 @@ public final class ExpiredRows {
                     one.column() == lifetime.closed().column()
                         && one instanceof Condition.OnLongs values
                         && !values.passesAny(Long.MIN_VALUE, bound - 1));
-  }
-
-  public static WinnowException positionIsSpent(Table table) {
-    return new WinnowException(
-        RowFloor.EXPIRED,
-        "this read may start at a row of \"%s\" whose period is closed and has expired"
-            .formatted(table.name()),
-        "A job that follows the table may have missed rows. Give the position as a number.");
-  }
-
-  /** For a read that starts between 0 and the floor. */
-  public static WinnowException missedByFollower(Table table, long firstSeq, long floor) {
-    return new WinnowException(
-        RowFloor.EXPIRED,
-        "this read starts at _seq %d, but the rows of \"%s\" below %d have expired"
-            .formatted(firstSeq, table.name(), floor),
-        "A job that follows the table may have missed rows. It can go on from %d."
-            .formatted(floor));
-  }
-
-  public static WinnowException positionIsHidden() {
-    return new WinnowException(
-        RowFloor.EXPIRED,
-        "this read may start among expired rows, and only rows that a view hides could tell",
-        "Give the position as a number, or take it from a table that this role may read.");
   }
 
   /**

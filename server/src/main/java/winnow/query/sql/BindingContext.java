@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Type;
+import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.sql.rel.Leakproof;
 import winnow.query.sql.rel.ProbedTables;
@@ -27,6 +28,7 @@ final class BindingContext {
   private final Parameters parameters;
   private final Set<String> named = new TreeSet<>();
   private final Set<String> numberedViews = new HashSet<>();
+  private final Set<String> showingViews = new HashSet<>();
   private final List<Set<String>> authors = new ArrayList<>(ViewBounds.NONE.authors());
   private final Set<String> reached = new TreeSet<>();
   private final IdentityHashMap<QuerySyntax.Select, Set<List<String>>> dependents =
@@ -103,8 +105,11 @@ final class BindingContext {
   }
 
   /** Notes a view through which a job may follow {@code _seq}, and gives the rows to use. */
-  Rel numberedView(String name, Rel rows) {
+  Rel numberedView(String name, Rel rows, List<? extends Expr> outputs) {
     numberedViews.add(name);
+    if (RowNumbers.areShown(rows, outputs)) {
+      showingViews.add(name);
+    }
     return RowNumbers.withBoundsMarked(rows, mark -> markWithin(name, mark));
   }
 
@@ -120,6 +125,7 @@ final class BindingContext {
   ViewBounds viewBounds(Rel statement, Plan marked) {
     return new ViewBounds(
         Set.copyOf(numberedViews),
+        Set.copyOf(showingViews),
         List.copyOf(authors),
         authors.size() > 1 ? marked : null,
         forOutsider ? ProbedTables.of(statement) : ProbedTables.NONE);

@@ -178,7 +178,7 @@ final class Tables {
     Rel rel = new ConstantTimes(view).fix(rows.rel());
     statement.noteView(rel);
     if (RowNumbers.mayBeFollowed(rel, rows.outputs())) {
-      rel = statement.numberedView(view.name(), rel);
+      rel = statement.numberedView(view.name(), rel, rows.outputs());
     }
     Rel safe = statement.isForOutsider() && scope.view() == null ? Sealing.of(rel) : rel;
     return Rows.of(new Bound(new Rel.Fence(safe, false), rows.outputs(), names));

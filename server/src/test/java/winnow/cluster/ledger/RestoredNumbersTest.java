@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
+import winnow.StatedLimit;
 
 class RestoredNumbersTest {
   private static final long NOW = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
@@ -39,7 +39,7 @@ class RestoredNumbersTest {
     long earlier = Restoration.firstNewSeq(saved, NOW);
     long later = Restoration.firstNewSeq(saved, NOW + 120 * MINUTE);
 
-    KnownBug.shows("to be greater than", () -> assertThat(later).isGreaterThan(earlier));
+    StatedLimit.shows("to be greater than", () -> assertThat(later).isGreaterThan(earlier));
   }
 
   @Test

@@ -2,6 +2,7 @@ package winnow.cluster.ledger.catalog;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,6 +33,16 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
   /** The name's meanings at this watermark and after it. */
   List<Meaning> from(String name, long watermark) {
     return of(name).stream().filter(meaning -> meaning.until > watermark).toList();
+  }
+
+  /** The name that a target had at a watermark, if it has given that up since. */
+  Optional<String> nameAt(long target, long watermark) {
+    return byName.keySet().stream()
+        .filter(
+            name ->
+                from(name, watermark).stream()
+                    .anyMatch(one -> one.target == target && one.from <= watermark && !one.isOpen()))
+        .findFirst();
   }
 
   public boolean hasMeant(String name, long target) {

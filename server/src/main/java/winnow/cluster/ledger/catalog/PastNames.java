@@ -62,13 +62,20 @@ public record PastNames(Catalog catalog, PastNames.Moment moment) {
         : all.getLast().isOpen() ? all.getLast().from() : all.getLast().until();
   }
 
-  /** The first watermark at which a relation's name meant nothing else, or 0 if it never has. */
-  public static long replacedAt(Catalog catalog, long id, String name) {
+  /**
+   * The first watermark at which the name that a relation had at some watermark meant nothing else,
+   * or 0 if it never had.
+   */
+  public static long replacedAt(Catalog catalog, long id, String todaysName, long watermark) {
     CatalogPast past = catalog.objects().past();
+    String name =
+        namedSince(catalog, todaysName) <= watermark
+            ? todaysName
+            : past.names().nameAt(id, watermark).orElse(todaysName);
     List<Meaning> others = new ArrayList<>(past.names().from(name, 0));
     long madeAt = past.of(id).firstWatermark();
     boolean isFirstName = others.stream().anyMatch(one -> one.isOpen() && one.from() == madeAt);
-    others.removeIf(meaning -> meaning.isOpen() || meaning.target() == id);
+    others.removeIf(one -> one.isOpen() || one.target() == id || one.until() > watermark);
     // A table that was made with rows has a meaning before it that only keeps readers out.
     // Once the name has been freed, that may have been joined with a real one.
     if (isFirstName && !others.isEmpty() && others.getLast().until() == madeAt) {

@@ -19,9 +19,14 @@ public final class RowNumbers {
     return Exprs.reads(values).intersects(numbers) || looksUpAPosition(rel, numbers);
   }
 
+  public static boolean areShown(Rel rel, List<? extends Expr> values) {
+    BitSet numbers = new BitSet();
+    collect(rel, numbers);
+    return Exprs.reads(values).intersects(numbers);
+  }
+
   /**
-   * The same query, with a mark on each comparison of a row's number with a constant. Marks change
-   * no value.
+   * The same query, with a mark on each comparison of a row's number. Marks change no value.
    *
    * @param next gives the new mark for a comparison's present one
    */
@@ -51,17 +56,15 @@ public final class RowNumbers {
     return within instanceof Expr.Call call
             && COMPARISONS.contains(call.function())
             && Exprs.readsAny(call, numbers)
-            && call.arguments().stream().anyMatch(RowNumbers::isConstant)
+            && !readsASetting(call)
         ? call.withIdentity(-next.applyAsInt(markOf(call)))
         : within;
   }
 
   /** A setting comes from the reader. */
-  private static boolean isConstant(Expr value) {
-    return value instanceof Expr.Literal
-        || (!value.operands().isEmpty()
-            && !Exprs.isCall(value, "current_setting")
-            && value.operands().stream().allMatch(RowNumbers::isConstant));
+  private static boolean readsASetting(Expr value) {
+    return Exprs.isCall(value, "current_setting")
+        || value.operands().stream().anyMatch(RowNumbers::readsASetting);
   }
 
   private static boolean looksUpAPosition(Rel rel, BitSet numbers) {
