@@ -18,3 +18,5 @@ The same holds for the one lost row in a thousand that arrived on a whole second
 **Tests.** `FollowingJobsTest.aJobThatGoesByArrivalSeesNo…` and `BackupGuardsTest.theArrivalTimeOfARow…`. `FollowingJobsTest.aJobThatGoesByItsOwnClock…` is expected to fail.
 
 **Cost.** A report from a fixed time before a swap is refused if a row arrived at just that millisecond: about one such time in 250 under steady load. So is one from an odd millisecond between a backup and its restore. The two histories above apply, with the job's time a row's. `FollowingJobsTest.aReportMayStartAtAFixedTime…` and `BackupGuardsTest.aReportMayStartBetween…` are expected to fail. On a replaced or restored table, such a bound takes about 55 evaluations and as many look-ups of a stamp.
+
+**Closed in 0.8.0.** The check now [refuses what it cannot show to be right](../positions.md), and a report adds `AND _seq >= 0`. `FollowingByTimeTest.aJobThatGoesByItsOwnClock…` holds that.

@@ -25,3 +25,5 @@
 
 **No fix for a missing key that a role seeks through a view.** A row of an open period can have expired too. Take two histories: in one the key came and expired, and in the other it never came. The view shows the same in both.
 An error in only the first tells the role of a key that the view may have hidden, and no error lets the job miss rows. So both are refused. `SpentPositionsTest.soMayOneThatARoleSeeks…` is expected to fail.
+
+**Closed in 0.8.0.** The check now [refuses what it cannot show to be right](../positions.md), and a report adds `AND _seq >= 0`. `SpentPositionsTest` holds that.

@@ -22,3 +22,5 @@ Buckets from a table or a list look like jobs' positions, and stay refused: `Bac
 
 **Open.** A stale time behind such a millisecond, or behind 64 earlier rows, is not found. Checking every time was dropped: under steady load one in 250 is a row's by chance, so a report that joins a few hundred events would nearly always be refused.
 Its statement and its table can be the same as the job's. `FollowingJobsTest.soIsOneBesideATime…` is expected to fail.
+
+**Closed in 0.8.0.** The check now [refuses what it cannot show to be right](../positions.md), and a report adds `AND _seq >= 0`. `FollowingByTimeTest.soIsOneBesideATime…` holds that.

@@ -13,3 +13,5 @@ Excusing every subquery of that table was dropped: `WHERE id = last_id` or `leas
 `FollowingJobsTest.aReportMayStartAtTheFirstRowThatPassesAFilter` is expected to fail: a job that keeps its last key sends the same statement, and a copy may order the keys differently.
 
 **Cost.** A job that keeps only an offset from `min(_seq)` is not checked.
+
+**Closed in 0.8.0.** The check now [refuses what it cannot show to be right](../positions.md), and a report adds `AND _seq >= 0`. `PositionFormsTest.aReportMayStartAtTheFirstRow…` holds that.

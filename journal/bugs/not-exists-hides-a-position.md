@@ -20,3 +20,5 @@ An idle key's old mark looks like a lagging job's, so that part was undone. It h
 `aReportOfUnbookedRows…` and `aRoleMayReadItsMarks…` hold both.
 
 **Open.** Marks by key are not checked. Nor are a subquery with `LIMIT`, one under `OR`, and `EXISTS (...) IS FALSE`, for which no fix was tried. `everyFormOfNotExists…` is expected to fail.
+
+**Closed in 0.8.0.** The check now [refuses what it cannot show to be right](../positions.md), and a report adds `AND _seq >= 0`. `PositionFormsTest.aJobIsRefusedInAnyForm…` holds that.

@@ -267,7 +267,7 @@ class ExpiryTest {
     fill();
     execute(db, "CREATE TABLE jobs (name bigint, part int, at bigint, PRIMARY KEY (name, part))");
     for (long at : List.of(0L, cut - 1, cut)) {
-      execute(db, "INSERT INTO jobs VALUES (%d, 1, %1$d), (%1$d, 2, 3000)".formatted(at));
+      execute(db, "INSERT INTO jobs VALUES (%d, 1, %1$d), (%1$d, 2, 3100)".formatted(at));
     }
     execute(db, "CREATE VIEW ranked AS SELECT _seq AS seq, rank() OVER (ORDER BY id) AS r FROM t");
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + cut);

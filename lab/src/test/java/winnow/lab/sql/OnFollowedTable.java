@@ -1,10 +1,9 @@
 package winnow.lab.sql;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
-import static winnow.lab.sql.Refusal.refused;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,7 +71,8 @@ abstract class OnFollowedTable {
 
   /** The rows of a report, which is refused until it says that it starts from 0. */
   static List<String> report(String state, Connection reader, String query) throws SQLException {
-    assertThat(refused(state, reader, query)).contains("AND _seq >= ");
+    assertThatThrownBy(() -> rows(reader, query), "%s", query)
+.hasFieldOrPropertyWithValue("SQLState", state).hasMessageContaining("AND _seq >= ");
     return rows(reader, query + " AND t._seq >= 0");
   }
 
