@@ -163,7 +163,7 @@ final class Followers {
   }
 
   private static boolean isPresent(Bound bound, VoidPositions voids) {
-    return new PresentPositions(voids.scan().table().id())
+    return bound.position().isSingle() && new PresentPositions(voids.scan().table().id())
         .include(bound.position().source(), bound.position().value());
   }
 
