@@ -53,6 +53,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Repairing many small segments, and balancing](repair-speed.md)
 - [What grows with the number of segments](age.md)
 - [Rows expire, and their keys stay](expiry.md)
+- [The check of following jobs fails closed](positions.md)
 - [Closing periods, and shedding their keys](closing.md)
 - [Descriptors, mappings and loops that grew with the number of extents](open-files.md)
 

@@ -19,7 +19,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | A9 | [A copy of a paused sole voter served beside it](copy-of-a-sole-voter.md)<br>[Restored machines serve an old history](restored-machines-serve-old-history.md) | Mended in part | An old folder on another machine, and old images. No fix while nodes start unattended and ask nothing outside. |
 | B0 | [After a join, a uuid was NULL in every row](uuid-null-after-join.md) | Mended | |
 | B1 | [A cached sum of the latest rows missed a trade that was cancelled later](cached-latest-misses-cancelled-trade.md) | Mended | |
-| B2 | [A job that followed a table counted trades twice, or missed expired ones](follower-counts-twice-or-misses-rows.md)<br>[A job that goes by `arrival_time` counts rows twice after a swap](follower-by-arrival-counts-twice.md) | Mended in part | A job that goes by its own clock. No fix. A few reports are now refused. |
+| B2 | [A job that followed a table counted trades twice, or missed expired ones](follower-counts-twice-or-misses-rows.md)<br>[A job that goes by `arrival_time` counts rows twice after a swap](follower-by-arrival-counts-twice.md) | Mended | |
 | B3 | [`count(t.*)` was 0 in the past after `ADD COLUMN`](whole-rows-uncounted-after-new-column.md) | Mended | |
 | B4 | [A closed period's total still grew](closed-total-still-grows.md) | Mended | |
 | B5 | [A partly restored key folder let resent rows win again](key-files-of-two-lives.md)<br>[One faulty copy of a key shard decided a verdict](one-key-shard-decides-alone.md) | Mended in part | A spoiled key in a lone copy: tried and failed. |
@@ -67,20 +67,21 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | F3 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The lagging view is held back by a row, and not by a flood. |
 | F4 | [The promise check excused errors with no fault, and never struck a zone](promise-check-excuses-errors.md) | Mended | |
 | New | [Every call through an asyncpg pool failed after it had committed](asyncpg-pool-fails.md) | Mended | |
-| New | [A follower whose position was a spent key's row got no rows and no error](follower-position-is-a-spent-key.md) | Mended in part | A missing key that a role seeks through a view is refused. No fix. |
+| New | [A follower whose position was a spent key's row got no rows and no error](follower-position-is-a-spent-key.md) | Mended | |
 | New | [A nearly full node refused ordinary statements](full-node-refuses-small-statements.md) | Mended | |
 | New | [An implied test was taken for a grouping key](implied-test-taken-for-a-key.md) | Mended | |
 | New | [A lower bound on the time of day of arrival missed expired rows](cyclic-bound-passes-for-an-upper-one.md) | Mended | |
-| New | [A job that was written with `NOT EXISTS` saw rows again, or missed them](not-exists-hides-a-position.md) | Mended in part | Marks by key: tried and failed. `LIMIT`, `OR` and `IS FALSE`: not tried. |
-| New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended in part | The later ones of many joined times. Checking them all refuses ordinary reports. |
-| New | [A report on a table's last rows is refused after a swap or a restore](last-rows-report-is-refused.md) | Mended in part | A start that a filter picks. No fix. |
+| New | [A job that was written with `NOT EXISTS` saw rows again, or missed them](not-exists-hides-a-position.md) | Mended | |
+| New | [A job's read of the past crossed a swap unchecked](past-follower-after-two-swaps.md) | Mended | |
+| New | [An arrival time from a join or a view is not checked](joined-arrival-is-not-checked.md) | Mended | |
+| New | [A report on a table's last rows is refused after a swap or a restore](last-rows-report-is-refused.md) | Mended | |
 | New | [`where=grade=A+` in a URL kept `A` and left out `A+`](plus-trimmed-from-where.md) | Mended | |
 | New | [A node refused key ranges for which an expiry had made room](refusal-outlasts-expiry.md) | Mended | |
 | New | [A whole restore overwrote the new cluster's lines of `sys.changes`](restore-overwrites-changes.md) | Mended | |
 | New | [A former admin ended another role's connection through a lagging node](revoked-admin-stops-others.md) | Mended | |
 | New | [A swap gave keys other winners, and left views behind](swap-changes-answers.md) | Mended | |
 | New | [R's row names shifted a file's columns](row-names-shift-columns.md) | Mended | Row names that are words, or have no quotes, are a stated limit |
-| New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached. No fix. |
+| New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached is a [stated limit](../../docs/tolerance.md#a-job-that-sleeps-through-two-restores). |
 | New | [A copy decided alone although its siblings were alive](live-copies-passed-over.md) | Mended in part | Time still excuses a minority of copies. No fix. |
 | New | [A topic that was made again is not read while any live broker is unreachable](kafka-remade-topic-waits-for-an-unrelated-broker.md) | Mended in part | No controller and no former leader answers. No fix. |
 | New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended in part | A lost `DROP TABLE`. Not tried. |

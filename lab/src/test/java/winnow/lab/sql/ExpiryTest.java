@@ -460,7 +460,8 @@ class ExpiryTest {
             .hasFieldOrPropertyWithValue("SQLState", EXPIRED)
             .hasMessageContaining("only rows that a view hides could tell");
       }
-      assertThat(refused(EXPIRED, clerk, "SELECT * FROM no_rows WHERE seq - at >= 0")).doesNotContain("777");
+      assertThat(refused(EXPIRED, clerk, "SELECT * FROM no_rows WHERE seq - at >= 0"))
+          .doesNotContain("777");
       assertThat(rows(clerk, "SELECT id FROM mine WHERE seq >= (SELECT min(at) FROM work)"))
           .hasSize(2);
     }

@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FollowedViewsTest extends OnFollowedTable {
   @ParameterizedTest
   @ValueSource(strings = {"CREATE OR REPLACE VIEW v", "DROP VIEW v; CREATE VIEW v"})
-  void aPositionIsRefusedIfItIsFromBeforeAViewGotAnotherQuery(String replacement) throws SQLException {
+  void aPositionIsRefusedIfItIsFromBeforeAViewGotAnotherQuery(String replacement)
+      throws SQLException {
     execute(admin, "CREATE VIEW v AS SELECT id, _seq AS seq FROM t");
     assertThat(rows(job, "SELECT id FROM v WHERE seq >= 1")).containsExactly("2");
 
@@ -225,7 +226,8 @@ class FollowedViewsTest extends OnFollowedTable {
         "CREATE VIEW v AS SELECT id FROM t WHERE id > 7 AND NOT EXISTS (SELECT FROM marks WHERE part = id AND t._seq < pos)");
 
     try (Connection member = memberWhoReads("v")) {
-      assertThat(refused("22023", member, "SELECT id FROM v WHERE id = 1")).isEqualTo(refused("22023", member, "SELECT id FROM v WHERE id = 2"));
+      assertThat(refused("22023", member, "SELECT id FROM v WHERE id = 1"))
+          .isEqualTo(refused("22023", member, "SELECT id FROM v WHERE id = 2"));
     }
   }
 
@@ -243,7 +245,8 @@ class FollowedViewsTest extends OnFollowedTable {
 
       execute(admin, "INSERT INTO marks SELECT 1, watermark()");
       execute(admin, "INSERT INTO t VALUES (3)");
-      assertThat(rows(member, "SELECT id FROM t WHERE _seq >= (SELECT max(pos) FROM mine)")).containsExactly("3");
+      assertThat(rows(member, "SELECT id FROM t WHERE _seq >= (SELECT max(pos) FROM mine)"))
+          .containsExactly("3");
     }
   }
 
@@ -274,7 +277,9 @@ class FollowedViewsTest extends OnFollowedTable {
   @Test
   void aViewsPlainBoundVouchesOnlyForItsOwnConditions() throws SQLException {
     execute(admin, COPY + SWAP);
-    execute(admin, "CREATE VIEW recent AS SELECT id, _seq AS seq FROM t WHERE arrival_time(_seq) > now() - interval '1 hour' AND _seq >= 0");
+    execute(
+        admin,
+        "CREATE VIEW recent AS SELECT id, _seq AS seq FROM t WHERE arrival_time(_seq) > now() - interval '1 hour' AND _seq >= 0");
 
     assertThat(rows(job, "TABLE recent")).hasSize(2);
     refused("22023", job, "SELECT id FROM recent WHERE seq + 1 > " + position);

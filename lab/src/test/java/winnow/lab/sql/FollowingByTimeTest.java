@@ -119,7 +119,8 @@ class FollowingByTimeTest extends OnFollowedTable {
 
     refused("22023", job, "SELECT id FROM t, seen WHERE arrival_time(t._seq) > at");
     execute(admin, "CREATE TABLE days (PRIMARY KEY (day)) AS SELECT date '2020-01-01' AS day");
-    assertThat(report("22023", job, "SELECT id FROM t, days WHERE arrival_time(t._seq) > day")).hasSize(2);
+    assertThat(report("22023", job, "SELECT id FROM t, days WHERE arrival_time(t._seq) > day"))
+        .hasSize(2);
   }
 
   @Test

@@ -113,7 +113,8 @@ class FollowingJobsTest extends OnFollowedTable {
     long next = number(job, "SELECT watermark()");
 
     assertThat(rows(job, "SELECT id FROM t WHERE _seq >= " + next)).isEmpty();
-    assertThat(refused("22023", job, "SELECT id FROM t WHERE _seq > " + next)).contains("above the next number");
+    assertThat(refused("22023", job, "SELECT id FROM t WHERE _seq > " + next))
+        .contains("above the next number");
   }
 
   @Test

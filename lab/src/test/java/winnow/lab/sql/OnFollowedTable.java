@@ -72,7 +72,8 @@ abstract class OnFollowedTable {
   /** The rows of a report, which is refused until it says that it starts from 0. */
   static List<String> report(String state, Connection reader, String query) throws SQLException {
     assertThatThrownBy(() -> rows(reader, query), "%s", query)
-.hasFieldOrPropertyWithValue("SQLState", state).hasMessageContaining("AND _seq >= ");
+        .hasFieldOrPropertyWithValue("SQLState", state)
+        .hasMessageContaining("AND _seq >= ");
     return rows(reader, query + " AND t._seq >= 0");
   }
 

@@ -16,7 +16,9 @@ class PositionFormsTest extends OnFollowedTable {
   @Test
   void aJobIsRefusedInAnyFormUntilAPlainBoundStandsBesideIt() throws SQLException {
     execute(admin, "CREATE TABLE marks (part int PRIMARY KEY, pos bigint, at timestamptz)");
-    execute(admin, "INSERT INTO marks VALUES (0, %d, %s), (1, %1$d, %2$s)".formatted(position, lastArrival()));
+    execute(
+        admin,
+        "INSERT INTO marks VALUES (0, %d, %s), (1, %1$d, %2$s)".formatted(position, lastArrival()));
     execute(admin, "CREATE TABLE done (PRIMARY KEY (seq)) AS SELECT _seq AS seq FROM t");
     String last = "(SELECT max(at) FROM marks)";
     List<String> jobs =

@@ -223,7 +223,8 @@ class BackupGuardsTest {
     assertThat(number(db, since + recent.formatted(1))).isEqualTo(100);
     assertThat(number(db, count + "_seq > (SELECT max(_seq) - 500 FROM t)")).isEqualTo(100);
 
-    String fixed = since + rows(db, "SELECT quote_literal(" + recent.formatted(1) + "::text)").getFirst();
+    String fixed =
+        since + rows(db, "SELECT quote_literal(" + recent.formatted(1) + "::text)").getFirst();
     assertThatThrownBy(() -> number(db, fixed)).hasMessageContaining("AND _seq >= 0");
     assertThat(number(db, fixed + " AND _seq >= 0")).isEqualTo(100);
   }

@@ -163,8 +163,9 @@ final class Followers {
   }
 
   private static boolean isPresent(Bound bound, VoidPositions voids) {
-    return bound.position().isSingle() && new PresentPositions(voids.scan().table().id())
-        .include(bound.position().source(), bound.position().value());
+    return bound.position().isSingle()
+        && new PresentPositions(voids.scan().table().id())
+            .include(bound.position().source(), bound.position().value());
   }
 
   /** A marker that has expired gives no position, and a copy of one gives a later position. */
@@ -216,7 +217,8 @@ final class Followers {
                   span.remedy(),
                   mayBeVouched
                       ? "A report, such as one over the last hour, can add AND _seq >= 0."
-                      : "Any other reader can SET %s = off.".formatted(QueryEngine.CHECK_POSITIONS)));
+                      : "Any other reader can SET %s = off."
+                          .formatted(QueryEngine.CHECK_POSITIONS)));
     }
   }
 

@@ -237,7 +237,8 @@ final class NumberUses {
   private Value counted(List<SortKey> order, Place place) {
     return order.isEmpty() || order.getFirst().descending()
         ? Value.NONE
-        : Value.computedFrom(List.of(value(order.getFirst().value(), place, Effect.UNKNOWN)), false);
+        : Value.computedFrom(
+            List.of(value(order.getFirst().value(), place, Effect.UNKNOWN)), false);
   }
 
   private Value skipped(Plan input) {
@@ -248,8 +249,10 @@ final class NumberUses {
 
   private void join(Plan.Join join, List<List<Value>> inputs, Place place) {
     for (Plan.JoinKey key : join.keys()) {
-      Value left = value(key.left(), new Place(join.left(), inputs.getFirst(), true), Effect.UNKNOWN);
-      Value right = value(key.right(), new Place(join.right(), inputs.getLast(), true), Effect.UNKNOWN);
+      Value left =
+          value(key.left(), new Place(join.left(), inputs.getFirst(), true), Effect.UNKNOWN);
+      Value right =
+          value(key.right(), new Place(join.right(), inputs.getLast(), true), Effect.UNKNOWN);
       if (!left.isLike(right)) {
         noteUnknown(left.or(right), key.left());
       } else if (left.form == Form.NUMBER && left.isOwn && right.isOwn) {
@@ -311,7 +314,9 @@ final class NumberUses {
     }
     return switch (function) {
       case "arrival_time" ->
-          first.form == Form.NUMBER ? new Value(Form.TIME, first.rows, first.isOwn, first.hasDefault) : all;
+          first.form == Form.NUMBER
+              ? new Value(Form.TIME, first.rows, first.isOwn, first.hasDefault)
+              : all;
       case "single_row" -> parts.getLast();
       case "-" -> parts.size() == 2 && first.isKinOf(parts.getLast()) ? Value.NONE : all;
       default -> all;

@@ -155,8 +155,9 @@ record VoidPositions(
                     .orElse(query.context().nowMicros() - 1));
   }
 
+  /** No row up to this number has a later time, even if the clocks have gone back. */
   private OptionalLong arrivalOf(long seq) {
-    Expr time = Position.call("arrival_time", Position.number(seq));
+    Expr time = Position.call("latest arrival", Position.number(seq));
     try {
       Plan known = query.bound(new Plan.Values(List.of(List.of(time)), List.of(time.type())));
       return known.exprs().getFirst() instanceof Expr.Literal(Datum.Word(long micros), _)

@@ -17,7 +17,11 @@ import winnow.query.sql.rel.RowNumbers;
  * @param marked the statement's plan with those marks, if it has any
  */
 public record ViewBounds(
-    Set<String> views, Set<String> showing, List<Set<String>> authors, @Nullable Plan marked, ProbedTables probed) {
+    Set<String> views,
+    Set<String> showing,
+    List<Set<String>> authors,
+    @Nullable Plan marked,
+    ProbedTables probed) {
   public static final ViewBounds NONE =
       new ViewBounds(Set.of(), Set.of(), List.of(Set.of()), null, ProbedTables.NONE);
 

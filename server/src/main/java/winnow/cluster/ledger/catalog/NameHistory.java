@@ -41,7 +41,8 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
         .filter(
             name ->
                 from(name, watermark).stream()
-                    .anyMatch(one -> one.target == target && one.from <= watermark && !one.isOpen()))
+                    .anyMatch(
+                        one -> one.target == target && one.from <= watermark && !one.isOpen()))
         .findFirst();
   }
 

@@ -97,7 +97,11 @@ record Expiry(Sessions node, CatalogEdit edit) {
             engine.prepare(state.catalog(), "SELECT count(*) FROM " + rows, List.of()),
             new Batch(1, List.of()),
             new QueryEngine.Context(
-                state, state.watermark(), ZoneOffset.UTC, nowMicros, Map.of(QueryEngine.CHECK_POSITIONS, "off")))) {
+                state,
+                state.watermark(),
+                ZoneOffset.UTC,
+                nowMicros,
+                Map.of(QueryEngine.CHECK_POSITIONS, "off")))) {
       return ((LongColumn) Objects.requireNonNull(count.next()).column(0)).values()[0];
     }
   }
