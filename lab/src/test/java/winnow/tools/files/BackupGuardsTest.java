@@ -200,10 +200,11 @@ class BackupGuardsTest {
     insert("t", 1, 1);
     run("backup", backup);
     restoreIntoANewCluster();
-    String histogram = "SELECT count(*) FROM t JOIN %s b (low) ON _seq >= low AND _seq < low + 50";
 
     for (String buckets : List.of("generate_series(0, 2000, 50)", "(VALUES (0), (50), (2000))")) {
-      String query = histogram.formatted(buckets);
+      String query =
+          "SELECT count(*) FROM t JOIN %s b (low) ON _seq >= low AND _seq < low + 50"
+              .formatted(buckets);
       assertThatThrownBy(() -> number(db, query)).hasMessageContaining("AND _seq >= 0");
       assertThat(number(db, query + " WHERE _seq >= 0")).isEqualTo(100);
     }

@@ -66,10 +66,8 @@ final class Followers {
   }
 
   private boolean isPlain(Use use) {
-    return use.bound() instanceof Bound bound
-        && isOutright(bound)
-        && bound.isLower()
-        && !bound.byTime();
+    Bound bound = use.bound();
+    return bound != null && isOutright(bound) && bound.isLower() && !bound.byTime();
   }
 
   /** A hidden position is kept apart, since a reader's own bound beside it could measure it. */
@@ -124,8 +122,9 @@ final class Followers {
   }
 
   private boolean isVouched(Use use) {
+    Bound bound = use.bound();
     Set<NumberedRows> rows =
-        use.bound() instanceof Bound bound && !bound.position().isSingle()
+        bound != null && !bound.position().isSingle()
             ? Sets.union(use.rows(), bound.markers())
             : use.rows();
     return plainBounds.stream()
