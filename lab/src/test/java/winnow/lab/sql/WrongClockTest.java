@@ -91,6 +91,8 @@ class WrongClockTest {
             db,
             "SELECT count(*) FROM fills WHERE id = 2 AND arrival_time(_seq) < current_date + 2");
     assertThat(timed).as("rows with a time").isOne();
+    String latest = "SELECT \"latest arrival\"(max(_seq))::date - current_date FROM fills";
+    assertThat(number(db, latest)).as("what the checks of positions go by").isGreaterThan(360);
 
     // Their times make no row older: the clock is now behind its last stamp, and then 10 days
     // ahead.
