@@ -61,6 +61,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 
 - [The key index](key-index.md)
 - [The shuffle, and how shards catch up](shuffle-and-shards.md)
+- [Sums that follow keys from the rows to the index](key-sums.md)
 - [Two trade-offs in the key shards](shard-trade-offs.md)
 - [Two rounds in the window](pipelined-rounds.md)
 - [Keys that travel packed, and how many copies get them](packed-keys.md)

@@ -22,7 +22,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | B2 | [A job that followed a table counted trades twice, or missed expired ones](follower-counts-twice-or-misses-rows.md)<br>[A job that goes by `arrival_time` counts rows twice after a swap](follower-by-arrival-counts-twice.md) | Mended | |
 | B3 | [`count(t.*)` was 0 in the past after `ADD COLUMN`](whole-rows-uncounted-after-new-column.md) | Mended | |
 | B4 | [A closed period's total still grew](closed-total-still-grows.md) | Mended | |
-| B5 | [A partly restored key folder let resent rows win again](key-files-of-two-lives.md)<br>[One faulty copy of a key shard decided a verdict](one-key-shard-decides-alone.md) | Mended in part | A spoiled key in a lone copy: tried and failed. |
+| B5 | [A partly restored key folder let resent rows win again](key-files-of-two-lives.md)<br>[One faulty copy of a key shard decided a verdict](one-key-shard-decides-alone.md)<br>[One misread key reached all copies](misread-key-reaches-all-copies.md) | Mended | |
 | B6 | [`keys.*` forgot losers of an open period, and changed its past](keys-forget-open-losers.md) | Mended | |
 | B7 | [A failed pipeline kept its debit without the credit](pipeline-keeps-its-first-rows.md) | Mended | |
 | B8 | [After a rename, the listed query of a view of the latest rows gave other sums](listed-view-of-latest-stale.md) | Mended | |

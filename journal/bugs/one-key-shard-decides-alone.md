@@ -31,13 +31,10 @@ A record could still be [spoiled after its recheck](spoiled-supersession-is-serv
 
 **A part that was undone.** The recheck also compared each loser's key with its winner's raw row, so that no unique row could be excluded. The tester of the judging fixes (a model) killed two nodes of five, and resent a million keys scattered over 40 million rows.
 The watermark of all tables stood for 37 s in place of 1.3, and writes failed, since each slice cost about a scan of the table's keys. One unreadable winner stood it for 28 s. Scattered rows touch every page, so reading only those would not bound it.
-`LoneCopyTest.aUniqueRowDoesNotLose…` is therefore a known bug.
+`LoneCopyTest.aUniqueRowDoesNotLose…` was therefore a known bug of 0.7.0.
 
-**Still open.** If a key was spoiled in an earlier round before its checksum was taken, the index lacks it, and both passes call its duplicate new. `LoneCopyTest.aDuplicateIsExcludedThough…` shows it.
-Take one history in which row 1 had key A and was indexed as B, and another in which it had key B. The index and the ledger are the same in both, and a row with key A must lose only in the first.
-Only a second index, or a reading of all raw keys, tells them apart. The latter is a rebuild, which stops service while F nodes are down.
-Not tried: F + 2 copies of each range, or a digest by which siblings compare their indexes while they still run.
-For the same reason an amendment then supersedes nothing: `LoneCopyTest.anAmendmentSupersedesARowWhose…`.
+**A key that was spoiled in an earlier round** stayed open in 0.7.0: the index lacked it, and both passes called its duplicate new. No later check can tell a row whose key A was indexed as B
+from a row with key B, short of reading all raw keys. That argument missed that the key can be checked as it enters, which [0.8.0 does](misread-key-reaches-all-copies.md).
 
 With all fixes up to b661075b, `winnow bench --rate 3M --keys random --rows 90M` shows no cost beyond its noise. The versions took turns on 32 cores, and every checked answer was right.
 
