@@ -23,12 +23,14 @@ Level 2 did not record where it began, and a table has no date.
 | Ask the log each time | It keeps 10,000 lines, so new tables would turn old. |
 | **The order of the log's lines, kept at level 3** | A whole log without `FINALIZE` shows a cluster that began at level 2. Otherwise a table is new if its `CREATE` follows that line. `OldRows` keeps one number and the line. |
 
+A cluster that is founded at level 3 gets the record with its first entry. At first it did not, and its own tables turned old once its log had rolled over, or after a restore.
+
 A backup from before level 3 does not show its cluster's level. The count of time seemed to, since only 0.7.0 keeps it, but 0.7.0 also counts in a cluster of level 1. So all its rows are taken to be old.
 
 ## Which of those lack a fact
 
 - **Spelling.** Any with old rows and a key that is not all numbers or times. Only a typed time of day that goes into the key is refused. Looking at the stored keys would take a scan for each load, and ids such as `14:30` prove nothing.
-- **Loads.** Any with over 200,000 old rows, which is what one statement shows at once. Statements with fewer rows showed in parts only if their keys passed a 25th of the heap, or with `winnow.atomic` off. The ledger has no trace of either, so a floor can still pass among those.
+- **Loads.** Any with over 200,000 old rows, which is what one statement shows at once. Statements with fewer rows showed in parts if their keys passed a 25th of the heap. The ledger has no trace of that, so the expiry itself adds up the old keys, and refuses above 3 MiB, the limit of the smallest node. A retention that waits for this reason only logs it. A session with `winnow.atomic` off had asked for its rows to be stored in parts.
 - **Names.** The log is followed through renames. A change that it has and the catalog's past lacks was made before 0.6.0. The doubt ends a day after that line, or at level 3 if that is sooner.
   Ending it only at level 3 would need no clock, but `verify` and `export` would fail on a busy cluster until then. The present watermark passes, since live reads give that answer anyway.
   The whole table is refused, and not only its changed columns, since a name that came or went can also change what a subquery's names refer to.

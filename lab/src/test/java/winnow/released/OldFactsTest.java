@@ -64,6 +64,42 @@ class OldFactsTest {
   }
 
   @Test
+  void aNewClusterLacksNothingWhateverItsLogSaysAndNorDoesItsBackup() throws Exception {
+    String backup = dir.resolve("backup").toString();
+    try (ProcessCluster node = ProcessCluster.start(dir.resolve("first"), 1);
+        Connection db = node.connect(0)) {
+      execute(db, "CREATE TABLE t (at text PRIMARY KEY); INSERT INTO t VALUES ('a')");
+      execute(db, FINALIZE);
+      assertThat(spelling(db, "t")).isEqualTo("full");
+      node.winnow("backup", backup, "--url=" + node.endpoints().url());
+    }
+    try (ProcessCluster node = ProcessCluster.start(dir.resolve("second"), 1);
+        Connection db = node.connect(0)) {
+      node.winnow("restore", backup, "--url=" + node.endpoints().url());
+      assertThat(spelling(db, "t")).isEqualTo("full");
+    }
+  }
+
+  @Test
+  void fewOldRowsWithLongKeysMayBeALoadToo() throws Exception {
+    ReleasedFiles.unpack(RELEASED.resolve("0.6.0.tar.gz"), dir);
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3);
+        Connection db = cluster.connect(0)) {
+      execute(db, "CREATE TABLE wide (id text PRIMARY KEY)");
+      String insert = "INSERT INTO wide SELECT repeat('%s', 2000) || generate_series(1, 1000)";
+      execute(db, insert.formatted("a"));
+      String expire = "ALTER TABLE wide EXPIRE BEFORE " + number(db, "SELECT watermark()");
+      execute(db, insert.formatted("b"));
+      execute(db, FINALIZE);
+
+      assertThatThrownBy(() -> execute(db, expire)).hasMessageContaining("large load");
+      execute(db, "ALTER TABLE wide SET (split_old_loads = on)");
+      execute(db, expire);
+      assertThat(number(db, "SELECT count(*) FROM wide")).isEqualTo(1000);
+    }
+  }
+
+  @Test
   void aRestoreKeepsWhatIsUnknown() throws Exception {
     ReleasedFiles.unpack(BACKUPS.resolve("0.6.0.tar.gz"), dir);
     try (ProcessCluster node = ProcessCluster.start(dir.resolve("new"), 1);

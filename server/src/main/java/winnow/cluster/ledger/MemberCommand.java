@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.OldRows;
 
 /** Changes to the membership. */
 public sealed interface MemberCommand extends Command {
@@ -24,7 +25,8 @@ public sealed interface MemberCommand extends Command {
         return state;
       }
       Member founder = new Member(1, identity, place, Member.Phase.ACTIVE, true, true, true);
-      return state
+      LedgerState begun = level < OldRows.LEVEL ? state : OldRows.allBelow(0).notedIn(state);
+      return begun
           .with(
               new Cluster(clusterId, hashSeed, tolerance, TreePMap.empty(), Seats.NONE)
                   .with(founder))

@@ -3,7 +3,6 @@ package winnow.cluster.ledger;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.catalog.CatalogPast;
 import winnow.cluster.ledger.catalog.OldRows;
 import winnow.cluster.ledger.old.OldCatalog;
 
@@ -53,9 +52,8 @@ public sealed interface ReleaseCommand extends Command {
       for (Remainder showing : state.order().backlog().values()) {
         raised = Backlog.begun(raised, showing, numbered - 1);
       }
-      Catalog catalog = OldCatalog.converted(raised.catalog());
-      CatalogPast past = catalog.objects().past().with(OldRows.inferred(state, numbered));
-      return raised.with(catalog.with(catalog.objects().with(past)));
+      return OldRows.inferred(state, numbered)
+          .notedIn(raised.with(OldCatalog.converted(raised.catalog())));
     }
   }
 }

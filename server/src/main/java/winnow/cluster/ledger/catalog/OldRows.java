@@ -19,9 +19,15 @@ public record OldRows(long below, boolean logTells, long finalizedMillis, long n
   public static final int LEVEL = 3;
   public static final String FINALIZE = "ALTER CLUSTER FINALIZE UPGRADE";
 
-  /** Of a cluster that was restored from a backup which has no such record. */
+  /** Of a new cluster, or one that was restored from a backup which has no such record. */
   public static OldRows allBelow(long watermark) {
     return new OldRows(watermark, false, 0, watermark);
+  }
+
+  /** The state with this as its record. */
+  public LedgerState notedIn(LedgerState state) {
+    CatalogObjects objects = state.catalog().objects();
+    return state.with(state.catalog().with(objects.with(objects.past().with(this))));
   }
 
   /** What the state shows while it keeps no such record, once rows are numbered this far. */

@@ -4,6 +4,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.LongColumn;
@@ -51,7 +52,6 @@ record Expiry(Sessions node, CatalogEdit edit) {
       note("table \"%s\" has no rows below %d, skipping".formatted(table.name(), seq));
       return;
     }
-    new OldTables(state).requireWholeLoads(table, seq);
     LifetimeCommand.Expire expire = command(state, table, seq);
     expire.apply(state);
     edit.add(expire);
@@ -76,11 +76,12 @@ record Expiry(Sessions node, CatalogEdit edit) {
   }
 
   private LifetimeCommand.Expire command(LedgerState state, Table table, long seq) {
+    Table named = CatalogCommand.find(state, table.id());
+    new OldTables(state).requireWholeLoads(table, seq, end -> keyBytes(state, named, end));
     RowFloor floor = state.catalog().floorOf(table.id());
     String rows =
         "%s WHERE _seq >= %d AND _seq < %d"
-            .formatted(
-                Identifiers.quote(CatalogCommand.find(state, table.id()).name()), floor.seq(), seq);
+            .formatted(Identifiers.quote(named.name()), floor.seq(), seq);
     return new LifetimeCommand.Expire(
         table.id(),
         seq,
@@ -89,12 +90,29 @@ record Expiry(Sessions node, CatalogEdit edit) {
             floor.expired().losers() + count(state, "excluded." + rows)));
   }
 
+  /** No key is longer than its values as text, and eight bytes for each. */
+  private long keyBytes(LedgerState state, Table table, long end) {
+    String bytes =
+        table.key().stream()
+            .map(column -> Identifiers.quote(table.fields().get(column).name()))
+            .map("8 + octet_length(%s::text)"::formatted)
+            .collect(Collectors.joining(" + "));
+    return number(
+        state,
+        "SELECT coalesce(sum(%s), 0) FROM raw.%s WHERE _seq < %d"
+            .formatted(bytes, Identifiers.quote(table.name()), end));
+  }
+
   private long count(LedgerState state, String rows) {
+    return number(state, "SELECT count(*) FROM " + rows);
+  }
+
+  private long number(LedgerState state, String query) {
     QueryEngine engine = node.engine();
     long nowMicros = edit.session().transaction().nowMicros();
     try (Batches count =
         engine.execute(
-            engine.prepare(state.catalog(), "SELECT count(*) FROM " + rows, List.of()),
+            engine.prepare(state.catalog(), query, List.of()),
             new Batch(1, List.of()),
             new QueryEngine.Context(
                 state,

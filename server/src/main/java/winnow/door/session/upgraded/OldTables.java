@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
@@ -19,8 +20,11 @@ import winnow.door.message.TimeSpelling;
 
 /** What is not known of the tables that have {@link OldRows}. The state must have the whole log. */
 public record OldTables(LedgerState state) {
-  /** A statement with no more rows shows at one watermark, which no floor can split. */
+  /** A statement within both limits shows at one watermark, which no floor can split. */
   private static final long ROWS_AT_ONCE = 200_000;
+
+  /** On the smallest node. */
+  private static final long KEY_BYTES_AT_ONCE = 3 << 20;
 
   /** By the identity of the properties, which hold the log, and so change with the level too. */
   private static final Cache<Object, Evidence> READ =
@@ -43,11 +47,25 @@ public record OldTables(LedgerState state) {
 
   /** Whether a floor may lie inside a large transaction whose span was not recorded. */
   public boolean maySplitLoad(Table table, long floor) {
-    return mayBeSplit(table) && hasRows(table, 0, floor) && hasRows(table, floor, end(table));
+    return mayBeSplit(table) && cutsOldRows(table, floor);
   }
 
-  public void requireWholeLoads(Table table, long floor) {
-    if (maySplitLoad(table, floor)) {
+  private boolean cutsOldRows(Table table, long floor) {
+    return !acceptsSplits(table) && hasRows(table, 0, floor) && hasRows(table, floor, end(table));
+  }
+
+  private static boolean acceptsSplits(Table table) {
+    return "on".equals(table.option(TableOption.SPLIT_OLD_LOADS));
+  }
+
+  /**
+   * Refuses such a floor, also where the old rows are few but their keys are long.
+   *
+   * @param keyBytes at least the size of the keys of the table's rows below a number
+   */
+  public void requireWholeLoads(Table table, long floor, LongUnaryOperator keyBytes) {
+    if (maySplitLoad(table, floor)
+        || (cutsOldRows(table, floor) && keyBytes.applyAsLong(end(table)) > KEY_BYTES_AT_ONCE)) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
           "_seq %d may lie inside a large load of table \"%s\" from before 0.7.0, of which a part would stay"
@@ -95,7 +113,7 @@ public record OldTables(LedgerState state) {
   }
 
   private boolean mayBeSplit(Table table) {
-    return !"on".equals(table.option(TableOption.SPLIT_OLD_LOADS))
+    return !acceptsSplits(table)
         && hasRows(table, catalog().floorOf(table.id()).seq(), end(table))
         && state.extents().mostRows(table.id(), 0, end(table)) > ROWS_AT_ONCE;
   }
