@@ -14,6 +14,7 @@ public sealed interface Command
         ExtentCommand,
         LockCommand,
         OrderCommand,
+        ProjectionCommand,
         ReleaseCommand,
         ShardCommand,
         TimelineCommand,

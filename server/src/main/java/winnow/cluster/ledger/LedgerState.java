@@ -3,12 +3,14 @@ package winnow.cluster.ledger;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.pcollections.TreePMap;
 
 /**
  * Everything the cluster has agreed on, as of one ledger entry. Immutable, so any thread may keep
  * and read it.
  *
  * @param index of that entry, unless it was {@link #following quiet}: then of the last that was not
+ * @param learnt by their ids
  */
 public record LedgerState(
     long index,
@@ -19,7 +21,8 @@ public record LedgerState(
     KeyMap keyMap,
     Barriers barriers,
     Timeline timeline,
-    Releases releases) {
+    Releases releases,
+    TreePMap<Long, LearntProjection> learnt) {
   public static final LedgerState EMPTY =
       new LedgerState(
           -1,
@@ -30,12 +33,13 @@ public record LedgerState(
           KeyMap.NONE,
           Barriers.NONE,
           Timeline.EMPTY,
-          Releases.NONE);
+          Releases.NONE,
+          TreePMap.empty());
 
   /** The state after an entry that changes nothing, such as a rejected command. */
   public LedgerState at(long entry) {
     return new LedgerState(
-        entry, cluster, catalog, extents, order, keyMap, barriers, timeline, releases);
+        entry, cluster, catalog, extents, order, keyMap, barriers, timeline, releases, learnt);
   }
 
   /**
@@ -71,41 +75,53 @@ public record LedgerState(
 
   public LedgerState with(Cluster changed) {
     return new LedgerState(
-        index, changed, catalog, extents, order, keyMap, barriers, timeline, releases);
+        index, changed, catalog, extents, order, keyMap, barriers, timeline, releases, learnt);
   }
 
+  /** What was learnt of a table goes with it. */
   public LedgerState with(Catalog changed) {
+    TreePMap<Long, LearntProjection> left = learnt;
+    if (changed.byId() != catalog.byId()) {
+      for (LearntProjection projection : learnt.values()) {
+        left = changed.table(projection.table()) == null ? left.minus(projection.id()) : left;
+      }
+    }
     return new LedgerState(
-        index, cluster, changed, extents, order, keyMap, barriers, timeline, releases);
+        index, cluster, changed, extents, order, keyMap, barriers, timeline, releases, left);
   }
 
   public LedgerState with(Extents changed) {
     return new LedgerState(
-        index, cluster, catalog, changed, order, keyMap, barriers, timeline, releases);
+        index, cluster, catalog, changed, order, keyMap, barriers, timeline, releases, learnt);
   }
 
   public LedgerState with(Order changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, changed, keyMap, barriers, timeline, releases);
+        index, cluster, catalog, extents, changed, keyMap, barriers, timeline, releases, learnt);
   }
 
   public LedgerState with(KeyMap changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, changed, barriers, timeline, releases);
+        index, cluster, catalog, extents, order, changed, barriers, timeline, releases, learnt);
   }
 
   public LedgerState with(Barriers changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, keyMap, changed, timeline, releases);
+        index, cluster, catalog, extents, order, keyMap, changed, timeline, releases, learnt);
   }
 
   public LedgerState with(Timeline changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, keyMap, barriers, changed, releases);
+        index, cluster, catalog, extents, order, keyMap, barriers, changed, releases, learnt);
   }
 
   public LedgerState with(Releases changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, keyMap, barriers, timeline, changed);
+        index, cluster, catalog, extents, order, keyMap, barriers, timeline, changed, learnt);
+  }
+
+  LedgerState withLearnt(TreePMap<Long, LearntProjection> changed) {
+    return new LedgerState(
+        index, cluster, catalog, extents, order, keyMap, barriers, timeline, releases, changed);
   }
 }

@@ -48,7 +48,7 @@ final class LargeAggregates {
         GroupKeepers.of(query.state().cluster(), layout.name(0).hashCode()).stream()
             .limit(1)
             .toList();
-    seen.put(whole, new ViewLayouts.Entry(ViewLayouts.NO_VIEW, layout, keeper));
+    seen.put(whole, new ViewLayouts.Entry(ViewLayouts.NO_VIEW, layout, 1, keeper));
   }
 
   boolean isEmpty() {

@@ -50,7 +50,8 @@ final class OldForms {
           keyMap,
           annex.barriers,
           annex.timeline,
-          LedgerState.EMPTY.releases());
+          LedgerState.EMPTY.releases(),
+          LedgerState.EMPTY.learnt());
     }
   }
 

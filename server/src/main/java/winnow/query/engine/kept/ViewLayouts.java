@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
+import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.LearntProjection;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.View;
@@ -21,36 +24,55 @@ import winnow.query.plan.Plan;
 import winnow.query.sql.Planner;
 import winnow.query.sql.Schemas;
 
-/** The materialized views of a node's newest catalog, each planned once. Safe from any thread. */
+/**
+ * The projections of a node's newest state, declared and learnt, each planned once. Safe from any
+ * thread.
+ */
 public final class ViewLayouts {
   private static final Logger LOG = LoggerFactory.getLogger(ViewLayouts.class);
 
   /** The id of an aggregate that is kept only as part of the cache. */
   public static final long NO_VIEW = 0;
 
-  /** A view, and the nodes to ask for it, in order. */
-  public record Entry(long id, KeptLayout layout, List<Integer> keepers) {}
+  /**
+   * A projection. All but its keepers is fixed for its id.
+   *
+   * @param id that of its view, or the negative of a {@link LearntProjection}'s
+   * @param slices a power of two
+   * @param keepers the nodes to ask for it, in order
+   */
+  public record Entry(long id, KeptLayout layout, int slices, List<Integer> keepers) {
+    public boolean isLearnt() {
+      return id < 0;
+    }
+  }
 
   private record Known(
       ObjectSet<View> views,
+      Map<Long, LearntProjection> learnt,
       Cluster cluster,
       Map<Long, List<Entry>> byTable,
       Map<Long, SqlState> failures) {}
 
   private final Ledger ledger;
   private volatile Known known =
-      new Known(ObjectSet.of(List.of()), Cluster.UNFOUNDED, Map.of(), Map.of());
+      new Known(ObjectSet.of(List.of()), Map.of(), Cluster.UNFOUNDED, Map.of(), Map.of());
 
   public ViewLayouts(Ledger ledger) {
     this.ledger = ledger;
   }
 
-  /** By the ids of the tables that they read. */
+  /** By the ids of the tables that they read. The map is the same object until one changes. */
   public Map<Long, List<Entry>> byTable() {
     return current().byTable;
   }
 
-  /** Why views cannot be planned, by their ids. Another release may have stored them. */
+  /** A table's projections: first the declared ones, and then the learnt ones from the oldest. */
+  public List<Entry> of(long table) {
+    return byTable().getOrDefault(table, List.of());
+  }
+
+  /** Why projections cannot be planned, by their ids. Another release may have stored them. */
   public Map<Long, SqlState> failures() {
     return current().failures;
   }
@@ -60,40 +82,63 @@ public final class ViewLayouts {
   }
 
   private boolean isCurrent(LedgerState state) {
-    return known.views == state.catalog().views() && known.cluster == state.cluster();
+    Known last = known;
+    return last.views == state.catalog().views()
+        && last.learnt == state.learnt()
+        && last.cluster == state.cluster();
   }
 
   private synchronized Known renewed() {
     LedgerState state = ledger.state();
     if (!isCurrent(state)) {
-      Map<Long, KeptLayout> layouts = new HashMap<>();
+      Known next =
+          new Known(
+              state.catalog().views(),
+              state.learnt(),
+              state.cluster(),
+              new HashMap<>(),
+              new HashMap<>());
+      Map<Long, KeptLayout> planned = new HashMap<>();
       known
           .byTable
           .values()
-          .forEach(entries -> entries.forEach(entry -> layouts.put(entry.id, entry.layout)));
-      Map<Long, List<Entry>> byTable = new HashMap<>();
-      Map<Long, SqlState> failures = new HashMap<>();
+          .forEach(entries -> entries.forEach(entry -> planned.put(entry.id, entry.layout)));
       for (View view : state.catalog().views().all().stream().filter(View::materialized).toList()) {
-        try {
-          KeptLayout layout = layouts.computeIfAbsent(view.id(), _ -> plan(state.catalog(), view));
-          byTable
-              .computeIfAbsent(layout.shown().table(), _ -> new ArrayList<>())
-              .add(new Entry(view.id(), layout, GroupKeepers.of(state.cluster(), view.id())));
-        } catch (RuntimeException failure) {
-          failures.put(view.id(), faultOf(view, WinnowException.of(failure)));
-        }
+        add(next, view.id(), 1, planned, () -> plan(state.catalog(), view));
       }
-      known = new Known(state.catalog().views(), state.cluster(), byTable, failures);
+      for (LearntProjection learnt : state.learnt().values()) {
+        add(next, -learnt.id(), learnt.slices(), planned, () -> plan(learnt));
+      }
+      known = next;
     }
     return known;
   }
 
-  /** Throws what is not the view's fault, but that of the query which happened to plan it. */
-  private SqlState faultOf(View view, WinnowException failure) {
+  private void add(
+      Known next, long id, int slices, Map<Long, KeptLayout> planned, Supplier<KeptLayout> plan) {
+    try {
+      KeptLayout layout = planned.computeIfAbsent(id, _ -> plan.get());
+      next.byTable
+          .computeIfAbsent(layout.shown().table(), _ -> new ArrayList<>())
+          .add(new Entry(id, layout, slices, GroupKeepers.of(next.cluster, id)));
+    } catch (RuntimeException failure) {
+      next.failures.put(id, faultOf(id, WinnowException.of(failure)));
+    }
+  }
+
+  private static KeptLayout plan(LearntProjection learnt) {
+    return new KeptLayout(
+        -learnt.id(),
+        Codec.decode(KeptAggregate.class, learnt.definition().aggregate()),
+        learnt.definition().zone());
+  }
+
+  /** Throws what is not the projection's fault, but that of the query which happened to plan it. */
+  private SqlState faultOf(long id, WinnowException failure) {
     if (Set.of(SqlState.CANCELED, SqlState.OUT_OF_MEMORY).contains(failure.state())) {
       throw failure;
-    } else if (!known.failures.containsKey(view.id())) {
-      LOG.warn("The materialized view {} cannot be kept: {}", view.name(), failure.getMessage());
+    } else if (!known.failures.containsKey(id)) {
+      LOG.warn("Projection {} cannot be kept: {}", id, failure.getMessage());
     }
     return failure.state();
   }
