@@ -100,6 +100,22 @@ class OldFactsTest {
   }
 
   @Test
+  void aCopyFromBeforeTheUpgradeMayHaveOtherWinners() throws Exception {
+    ReleasedFiles.unpack(RELEASED.resolve("0.7.0.tar.gz"), dir);
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3);
+        Connection db = cluster.connect(0)) {
+      execute(db, "CREATE TABLE few (id int PRIMARY KEY); INSERT INTO few VALUES (1)");
+      execute(db, "CREATE TABLE next (PRIMARY KEY (id)) AS TABLE few");
+      execute(db, FINALIZE);
+      String swap = "ALTER TABLE few RENAME TO former; ALTER TABLE next RENAME TO few";
+
+      assertThatThrownBy(() -> execute(db, swap)).hasMessageContaining("other winners");
+      execute(db, "SET winnow.check_copies = off");
+      execute(db, swap);
+    }
+  }
+
+  @Test
   void aRestoreKeepsWhatIsUnknown() throws Exception {
     ReleasedFiles.unpack(BACKUPS.resolve("0.6.0.tar.gz"), dir);
     try (ProcessCluster node = ProcessCluster.start(dir.resolve("new"), 1);

@@ -7,6 +7,10 @@ import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.faults.HalfCut.awaitRows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -36,6 +40,8 @@ class RevokedAdminTest {
           assertThat(rows(ann, seen)).containsExactly("SELECT pg_backend_pid()");
           execute(victim, "INSERT INTO t VALUES (1)");
           assertThat(rows(ann, NAMED_METERS)).isNotEmpty();
+          String http = rows(ann, "SELECT http FROM sys.nodes WHERE self").getFirst();
+          assertThat(metrics(http)).contains("table=\"t\"");
           List.of(0, 1).forEach(node -> rig.network.cut(2, node));
           awaitRows(rig, 0, "REVOKE admin FROM ann", "SELECT 1");
 
@@ -49,11 +55,18 @@ class RevokedAdminTest {
                 .hasFieldOrPropertyWithValue("SQLState", "57P03");
           }
           assertThat(rows(ann, NAMED_METERS)).isEmpty();
+          assertThat(metrics(http)).contains("winnow_watermark").doesNotContain("table=\"t\"");
           assertThat(rows(ann, "SELECT id FROM sys.nodes")).hasSize(3);
           assertThat(rows(ann, "SELECT held_back_by FROM sys.coverage").getFirst())
               .contains("no majority");
         }
       }
+    }
+  }
+
+  private static String metrics(String address) throws IOException {
+    try (InputStream in = URI.create("http://" + address + "/metrics").toURL().openStream()) {
+      return new String(in.readAllBytes(), UTF_8);
     }
   }
 

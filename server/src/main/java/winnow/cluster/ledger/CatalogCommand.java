@@ -81,6 +81,9 @@ public sealed interface CatalogCommand extends Command
   record SetProperty(String name, @Nullable String value) implements CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
+      if (value != null && TableSources.staysInDoubt(state, name)) {
+        return state;
+      }
       return state.with(
           OldCatalog.readIfAmong(List.of(name), state.catalog().withProperty(name, value)));
     }

@@ -53,7 +53,7 @@ public sealed interface ReleaseCommand extends Command {
         raised = Backlog.begun(raised, showing, numbered - 1);
       }
       return OldRows.inferred(state, numbered)
-          .notedIn(raised.with(OldCatalog.converted(raised.catalog())));
+          .notedIn(raised.with(TableSources.allInDoubt(OldCatalog.converted(raised.catalog()))));
     }
   }
 }

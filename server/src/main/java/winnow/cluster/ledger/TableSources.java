@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
  */
 public final class TableSources {
   private static final Pattern NAME = Pattern.compile("table/([0-9]+)/table/([0-9]+)/copied");
+  private static final String DOUBT = Long.toString(Link.IN_DOUBT);
+  private static final int LEVEL_OF_DOUBT = 3;
 
   /** The copy may lack any row of the source from the watermark on. Both are tables' ids. */
   public record Link(long copy, long source, long watermark) {
@@ -50,6 +52,22 @@ public final class TableSources {
 
   static boolean owns(String property) {
     return NAME.matcher(property).matches();
+  }
+
+  /** Whether the property is a link in doubt, which a copy from another connection must not clear. */
+  static boolean staysInDoubt(LedgerState state, String property) {
+    return state.releases().level() >= LEVEL_OF_DOUBT
+        && DOUBT.equals(state.catalog().properties().get(property))
+        && owns(property);
+  }
+
+  /** Puts all links in doubt, since the release that made them did not look at the winners. */
+  public static Catalog allInDoubt(Catalog catalog) {
+    Catalog marked = catalog;
+    for (Link link : all(catalog)) {
+      marked = marked.withProperty(link.name(), DOUBT);
+    }
+    return marked;
   }
 
   /** With those whose tables are gone. */

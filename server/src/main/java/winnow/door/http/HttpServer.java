@@ -32,6 +32,9 @@ import winnow.door.session.Notice;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.backend.Backend;
+import winnow.base.host.Network;
+import winnow.cluster.ledger.LedgerState;
+import winnow.door.session.role.Access;
 import winnow.door.session.role.ShownLabels;
 import winnow.door.session.socket.Door;
 import winnow.door.session.socket.Pipe;
@@ -145,7 +148,7 @@ public final class HttpServer implements Door.Protocol {
           text(
               exchange,
               "text/plain; version=0.0.4",
-              ShownLabels.of(login, node.ledger().state())
+              labelsFor(login)
                   .scrape(((PrometheusMeterRegistry) host.meters()).scrape()));
       case "POST /query" ->
           inSession(
@@ -202,15 +205,25 @@ public final class HttpServer implements Door.Protocol {
     }
   }
 
+  /** Empty unless a majority answers soon. */
+  private Optional<LedgerState> confirmedState() {
+    return node.ledger()
+        .read()
+        .thenApply(Optional::of)
+        .completeOnTimeout(Optional.empty(), READY_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(refused -> Optional.empty())
+        .join();
+  }
+
+  /** Metrics are most wanted when there is no majority. They then name nothing. */
+  private ShownLabels labelsFor(Session.Login login) {
+    Optional<LedgerState> state = node.ledger().leader() == Network.NOBODY ? Optional.empty() : confirmedState();
+    return state.map(now -> ShownLabels.of(login, now)).orElse(new ShownLabels(Access.NOTHING));
+  }
+
   private void ready(Pipe pipe, Exchange exchange, boolean forWrites) {
     pipe.requireOpenDoor();
-    boolean hasMajority =
-        node.ledger()
-            .read()
-            .thenApply(state -> true)
-            .completeOnTimeout(false, READY_MILLIS, TimeUnit.MILLISECONDS)
-            .exceptionally(refused -> false)
-            .join();
+    boolean hasMajority = confirmedState().isPresent();
     if (!hasMajority || node.lag().millis() > READY_LAG_MILLIS) {
       throw new WinnowException(
           SqlState.UNAVAILABLE,

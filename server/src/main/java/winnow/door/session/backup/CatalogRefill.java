@@ -31,6 +31,7 @@ import winnow.cluster.ledger.LoadPause;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
+import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.catalog.CatalogItem;
 import winnow.cluster.ledger.catalog.OldRows;
@@ -82,7 +83,9 @@ public final class CatalogRefill {
                   .toArray(CompletableFuture[]::new)));
     }
     Catalog now = ledger.state().catalog();
-    Map<String, String> properties = withNewIds(ChangeLog.without(saved).properties(), cut, now);
+    boolean isOlder = saved.objects().past().oldRows() == null && now.objects().past().oldRows() != null;
+    Catalog taken = ChangeLog.without(isOlder ? TableSources.allInDoubt(saved) : saved);
+    Map<String, String> properties = withNewIds(taken.properties(), cut, now);
     properties.putAll(ChangeLog.toAppend(saved, now));
     properties.putAll(cut.endProperties());
     CountedTime own = CountedTime.in(now);
@@ -96,7 +99,7 @@ public final class CatalogRefill {
         property -> property.getKey().length() + property.getValue().length(),
         some -> new RestorationCommand.Define(backup, ImmutableMap.copyOf(some)));
     List<CatalogItem> items = new ArrayList<>(RestoredIds.items(backup, saved, now, keptRoles));
-    if (saved.objects().past().oldRows() == null && now.objects().past().oldRows() != null) {
+    if (isOlder) {
       items.add(new CatalogItem.OfOldRows(OldRows.allBelow(cut.watermark())));
     }
     inEntries(
