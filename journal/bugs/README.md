@@ -11,12 +11,12 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | A1 | [Rows were acknowledged with all their copies in one site](rows-acknowledged-in-one-site.md) | Mended | |
 | A2 | [Ten seconds of a wrong clock expired a table, and closed the next nine months](wrong-clock-expires-a-table.md) | Mended | |
 | A3 | [Rows expired that the archive lacked, despite `expire_after_backup`](rows-expire-for-another-folder.md)<br>[`restore --table` dropped `expire_after_backup`](table-restore-drops-backup-guard.md)<br>[A backup lacked rows and keys that were there when it began](rows-freed-under-a-backup.md)<br>[After `restore --table`, `latest` showed a version that had been amended](restored-latest-shows-amended-version.md) | Mended | |
-| A4 | [A backup, an export or a floor kept a part of one transaction](backup-or-floor-splits-a-load.md) | Mended in part | Among up to 200,000 rows from before 0.7.0, a load with very long keys or with `winnow.atomic` off can be split. |
+| A4 | [A backup, an export or a floor kept a part of one transaction](backup-or-floor-splits-a-load.md) | Mended | |
 | A5 | [A copy that a later transaction swapped in hid acknowledged rows](later-swap-hides-rows.md) | Mended | |
 | A6 | [A resumed `restore --table` lost keys, stored rows twice and reported success](resumed-table-restore-loses-keys.md) | Mended | |
 | A7 | [RETIRE gave up the last sound copy of a segment](retire-trusts-the-page-cache.md) | Mended | |
 | A8 | [Two clones of a stopped voter both voted](two-clones-both-vote.md) | Mended | A running node's saved memory is a stated limit. |
-| A9 | [A copy of a paused sole voter served beside it](copy-of-a-sole-voter.md)<br>[Restored machines serve an old history](restored-machines-serve-old-history.md) | Mended in part | An old folder on another machine, and old images. No fix while nodes start unattended and ask nothing outside. |
+| A9 | [A copy of a paused sole voter served beside it](copy-of-a-sole-voter.md)<br>[Restored machines serve an old history](restored-machines-serve-old-history.md) | Mended | An old folder on a machine that its copy cannot reach, and old images, are stated limits. |
 | B0 | [After a join, a uuid was NULL in every row](uuid-null-after-join.md) | Mended | |
 | B1 | [A cached sum of the latest rows missed a trade that was cancelled later](cached-latest-misses-cancelled-trade.md) | Mended | |
 | B2 | [A job that followed a table counted trades twice, or missed expired ones](follower-counts-twice-or-misses-rows.md)<br>[A job that goes by `arrival_time` counts rows twice after a swap](follower-by-arrival-counts-twice.md) | Mended | |

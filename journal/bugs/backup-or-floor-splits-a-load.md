@@ -12,7 +12,7 @@ Waiting alone would never end beside loads that overlap. So once the oldest has 
 
 **Cost.** A backup or export waits for loads, and large loads can wait for each other meanwhile. Rows of a span expire as late as its last.
 
-**Older loads** have no span, and their segments look like any others. A cut-off among over 200,000 such rows is [refused until an admin accepts it](../old-tables.md) (`BackupBeforeFinalizingTest`).
+**Older loads** have no span, and their segments look like any others. A cut-off among over 200,000 such rows, or over 3 MiB of their keys, is [refused until an admin accepts it](../old-tables.md) (`BackupBeforeFinalizingTest`).
 
 **Failed attempt.** FINALIZE noted how far rows were numbered, and a cut-off below that number counted as 0. Before FINALIZE, so did any below the watermark. The load then stayed whole.
 But of ten statements of one row each, `EXPIRE BEFORE` the last removed none, before FINALIZE and after it. All of a table's older rows could expire only together, so `retention` would keep them for up to twice its time,

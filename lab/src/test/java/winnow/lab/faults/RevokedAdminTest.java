@@ -1,5 +1,6 @@
 package winnow.lab.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
@@ -7,7 +8,6 @@ import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.faults.HalfCut.awaitRows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

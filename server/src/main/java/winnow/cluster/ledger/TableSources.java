@@ -54,7 +54,9 @@ public final class TableSources {
     return NAME.matcher(property).matches();
   }
 
-  /** Whether the property is a link in doubt, which a copy from another connection must not clear. */
+  /**
+   * Whether the property is a link in doubt, which a copy from another connection must not clear.
+   */
   static boolean staysInDoubt(LedgerState state, String property) {
     return state.releases().level() >= LEVEL_OF_DOUBT
         && DOUBT.equals(state.catalog().properties().get(property))

@@ -25,15 +25,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
+import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
 import winnow.door.session.Notice;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.backend.Backend;
-import winnow.base.host.Network;
-import winnow.cluster.ledger.LedgerState;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.ShownLabels;
 import winnow.door.session.socket.Door;
@@ -148,8 +148,7 @@ public final class HttpServer implements Door.Protocol {
           text(
               exchange,
               "text/plain; version=0.0.4",
-              labelsFor(login)
-                  .scrape(((PrometheusMeterRegistry) host.meters()).scrape()));
+              labelsFor(login).scrape(((PrometheusMeterRegistry) host.meters()).scrape()));
       case "POST /query" ->
           inSession(
               pipe,
@@ -217,7 +216,8 @@ public final class HttpServer implements Door.Protocol {
 
   /** Metrics are most wanted when there is no majority. They then name nothing. */
   private ShownLabels labelsFor(Session.Login login) {
-    Optional<LedgerState> state = node.ledger().leader() == Network.NOBODY ? Optional.empty() : confirmedState();
+    Optional<LedgerState> state =
+        node.ledger().leader() == Network.NOBODY ? Optional.empty() : confirmedState();
     return state.map(now -> ShownLabels.of(login, now)).orElse(new ShownLabels(Access.NOTHING));
   }
 

@@ -9,7 +9,9 @@ class TableSourcesTest {
   @Test
   void aLinkThatAnotherConnectionStoresLaterClearsNoDoubt() {
     Link link = new Link(8, 7, 100);
-    LedgerState founded = new MemberCommand.Found(1, 1, 0, 1, new Member.Place("a", "a", "a", "")).apply(LedgerState.EMPTY);
+    LedgerState founded =
+        new MemberCommand.Found(1, 1, 0, 1, new Member.Place("a", "a", "a", ""))
+            .apply(LedgerState.EMPTY);
     LedgerState state = link.storing().apply(link.doubted().storing().apply(founded));
 
     assertThat(TableSources.all(state.catalog())).containsExactly(link.doubted());

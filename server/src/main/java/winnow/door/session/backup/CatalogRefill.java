@@ -31,8 +31,8 @@ import winnow.cluster.ledger.LoadPause;
 import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.RestorationCommand;
-import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.Stamp;
+import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.catalog.CatalogItem;
 import winnow.cluster.ledger.catalog.OldRows;
 import winnow.cluster.time.CountedTime;
@@ -83,7 +83,8 @@ public final class CatalogRefill {
                   .toArray(CompletableFuture[]::new)));
     }
     Catalog now = ledger.state().catalog();
-    boolean isOlder = saved.objects().past().oldRows() == null && now.objects().past().oldRows() != null;
+    boolean isOlder =
+        saved.objects().past().oldRows() == null && now.objects().past().oldRows() != null;
     Catalog taken = ChangeLog.without(isOlder ? TableSources.allInDoubt(saved) : saved);
     Map<String, String> properties = withNewIds(taken.properties(), cut, now);
     properties.putAll(ChangeLog.toAppend(saved, now));
