@@ -85,7 +85,7 @@ final class PositionsBench implements Callable<Integer> {
           crew.start(
               "view",
               () -> {
-                KeptViews.await(db, Math.min(2, target.endpoints().size()));
+                KeptViews.await(db, Math.min(3, target.endpoints().size()));
                 Figures.checked(start, "The view is made");
               });
       feed("while it is made", target, fills);

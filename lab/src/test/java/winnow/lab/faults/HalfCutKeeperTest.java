@@ -22,7 +22,7 @@ class HalfCutKeeperTest {
         Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY, g int)");
         Sql.execute(db, "INSERT INTO t VALUES (1, 7)");
         Sql.execute(db, "CREATE MATERIALIZED VIEW m AS SELECT g, count(*) FROM t GROUP BY g");
-        KeptViews.await(db, 2);
+        KeptViews.await(db, 3);
         keeper =
             Sql.rows(db, "EXPLAIN ANALYZE SELECT * FROM m")
                 .toString()

@@ -104,7 +104,7 @@ class MaterializedOracleTest {
         queries.add("TABLE " + name);
         view.stream().skip(1).forEach(query -> queries.add(query.replaceAll("\\bv\\b", name)));
       }
-      KeptViews.await(winnow, 2 * VIEWS.size());
+      KeptViews.await(winnow, 3 * VIEWS.size());
       Map<Long, Map<String, Answer>> past = new TreeMap<>();
       for (int wave = 1; wave <= 10; wave++) {
         String rows = WAVE.formatted(wave, wave % 3 == 0 ? 700 : wave % 3);

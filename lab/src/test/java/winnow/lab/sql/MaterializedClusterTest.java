@@ -35,16 +35,16 @@ class MaterializedClusterTest {
   private static final String TOTALS = "SELECT count(*), sum(n), sum(total) FROM p";
 
   @Test
-  void aCursorGetsEachGroupOnceThoughBothKeepersFail(@TempDir Path dir) throws Exception {
+  void aCursorGetsEachGroupOnceThoughAllKeepersFail(@TempDir Path dir) throws Exception {
     try (ProcessCluster cluster =
-        new ProcessCluster(dir, 3, ProcessCluster.freePort(3), Map.of()).up("256m", List.of())) {
+        new ProcessCluster(dir, 4, ProcessCluster.freePort(4), Map.of()).up("256m", List.of())) {
       try (Connection db = cluster.connect(0)) {
         execute(db, "CREATE TABLE t (id int PRIMARY KEY, account text, amount int)");
         execute(db, ROWS.formatted(1, GROUPS));
         execute(
             db,
             "CREATE MATERIALIZED VIEW p AS SELECT account, min(id) AS low, count(*) n, sum(amount) total FROM t GROUP BY 1");
-        KeptViews.await(db, 2);
+        KeptViews.await(db, 3);
         execute(db, ROWS.formatted(GROUPS + 1, GROUPS + 50_000));
         assertThat(rows(db, TOTALS)).containsExactly("1200000|1250000|1250000");
         assertThat(KeptViews.answer(db, TOTALS)).isTrue();
@@ -52,7 +52,7 @@ class MaterializedClusterTest {
             .isGreaterThan(110 << 20);
       }
       Map<Boolean, List<Integer>> keeps =
-          Stream.of(0, 1, 2)
+          Stream.of(0, 1, 2, 3)
               .collect(
                   Collectors.partitioningBy(
                       node -> Files.exists(cluster.folder(node).resolve("groups"))));
@@ -60,7 +60,7 @@ class MaterializedClusterTest {
         execute(db, "BEGIN; DECLARE c CURSOR FOR SELECT low, n, account FROM p");
         BitSet seen = new BitSet();
         for (int keeper : Objects.requireNonNull(keeps.get(true))) {
-          fetch(db, GROUPS / 3, seen);
+          fetch(db, GROUPS / 4, seen);
           cluster.kill(keeper);
           Folders.delete(cluster.folder(keeper).resolve("groups"));
           cluster.start(keeper);
@@ -68,7 +68,7 @@ class MaterializedClusterTest {
         fetch(db, GROUPS, seen);
         assertThat(seen.cardinality()).isEqualTo(GROUPS);
         execute(db, "COMMIT");
-        KeptViews.await(db, 2);
+        KeptViews.await(db, 3);
         assertThat(rows(db, TOTALS)).containsExactly("1200000|1250000|1250000");
       }
     }

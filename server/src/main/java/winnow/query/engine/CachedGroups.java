@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.query.engine.kept.GroupKeepers;
 import winnow.query.engine.kept.KeptAggregate;
 import winnow.query.engine.kept.KeptLayout;
 import winnow.query.engine.kept.RunFolder;
@@ -82,7 +83,7 @@ final class CachedGroups {
               || groups.stack().isUnusable()
               || groups.describe(ViewLayouts.NO_VIEW).bytes() > MOST_BYTES_EACH
               || state.catalog().table(groups.layout().shown().table()) == null
-              || !name.equals(KeptGroups.nameOf(groups.layout(), state, state.watermark()))) {
+              || !name.equals(GroupKeepers.nameOf(groups.layout(), 0, state, state.watermark()))) {
             kept.remove(name);
             groups.stack().drop();
           } else {

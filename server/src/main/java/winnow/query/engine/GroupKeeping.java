@@ -107,7 +107,10 @@ final class GroupKeeping {
                         .map(groups -> groups.describe(view.id())));
     Stream<GroupMessages.ViewCopy> unplanned =
         views.failures().entrySet().stream()
-            .filter(view -> GroupKeepers.of(state.cluster(), view.getKey()).contains(ledger.self()))
+            .filter(
+                view ->
+                    Stream.ofNullable(state.catalog().views().get(view.getKey()))
+                        .anyMatch(known -> GroupKeepers.of(state, known).contains(ledger.self())))
             .map(
                 view ->
                     new GroupMessages.ViewCopy(
@@ -123,7 +126,7 @@ final class GroupKeeping {
   }
 
   private static String nameOf(ViewLayouts.Entry view, LedgerState state) {
-    return KeptGroups.nameOf(view.layout(), state, state.watermark());
+    return GroupKeepers.nameOf(view.layout(), 0, state, state.watermark());
   }
 
   private boolean tend() {
@@ -155,9 +158,7 @@ final class GroupKeeping {
         drop(name);
       }
     } else if (hasSettled(name)
-        || GroupKeepers.inLine(cluster, view.id())
-            .limit(GroupKeepers.COPIES)
-            .anyMatch(node -> node == self)) {
+        || GroupKeepers.usual(cluster, view.layout().shown().table(), 0).contains(self)) {
       keep(name, view.layout());
     }
     KeptGroups groups = found.contains(name) ? keep(name, view.layout()) : kept.get(name);

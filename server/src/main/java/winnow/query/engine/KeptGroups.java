@@ -18,6 +18,7 @@ import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
+import winnow.query.engine.kept.GroupKeepers;
 import winnow.query.engine.kept.GroupMerge;
 import winnow.query.engine.kept.GroupMessages;
 import winnow.query.engine.kept.GroupRun;
@@ -80,12 +81,6 @@ final class KeptGroups {
     this.name = name;
     stack = new RunStack(folder, folder.recover(name, ledger::includes));
     steppedMillis = host.nowMillis() - LAST_RETRY_MILLIS;
-  }
-
-  /** What it is kept under for a read at this watermark. */
-  static String nameOf(KeptLayout layout, LedgerState state, long watermark) {
-    String name = layout.name(state.catalog().floorOf(layout.shown().table()).at(watermark));
-    return layout.subtracts() ? name + "_" + state.barriers().outvotedAt() : name;
   }
 
   RunStack stack() {
@@ -242,7 +237,8 @@ final class KeptGroups {
             bindings(
                 span.to(), span.to() - from <= LONG_STEP_NUMBERS ? Priority.HIGH : Priority.NORMAL),
             query -> {
-              if (stack.isDropped() || !name.equals(nameOf(layout, query.state(), span.to()))) {
+              if (stack.isDropped()
+                  || !name.equals(GroupKeepers.nameOf(layout, 0, query.state(), span.to()))) {
                 throw new WinnowException(SqlState.UNAVAILABLE, "they are being replaced");
               }
               return folder.write(

@@ -19,6 +19,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.overlay.Routes;
+import winnow.query.engine.kept.GroupKeepers;
 import winnow.query.engine.kept.GroupMessages;
 import winnow.query.engine.kept.GroupPositions;
 import winnow.query.engine.kept.KeptLayout;
@@ -130,7 +131,7 @@ final class KeptRows implements Batches {
   private boolean openAtKeeper(boolean mayMove) {
     GroupMessages.Open open =
         new GroupMessages.Open(
-            KeptGroups.nameOf(asked.view.layout(), query.state(), query.watermark()),
+            GroupKeepers.nameOf(asked.view.layout(), 0, query.state(), query.watermark()),
             mayMove,
             GroupPositions.within(asked.ranges, reached, GroupPositions.END),
             asked.onKeys,

@@ -45,7 +45,7 @@ final class LargeAggregates {
     }
     KeptLayout layout = new KeptLayout(ViewLayouts.NO_VIEW, kept, query.zone());
     List<Integer> keeper =
-        GroupKeepers.of(query.state().cluster(), layout.name(0).hashCode()).stream()
+        GroupKeepers.of(query.state().cluster(), layout.name(0).hashCode(), 0).stream()
             .limit(1)
             .toList();
     seen.put(whole, new ViewLayouts.Entry(ViewLayouts.NO_VIEW, layout, 1, keeper));

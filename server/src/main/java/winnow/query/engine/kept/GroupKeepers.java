@@ -1,7 +1,13 @@
 package winnow.query.engine.kept;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import winnow.base.host.Network;
 import winnow.base.row.WinnowException;
@@ -13,23 +19,47 @@ import winnow.cluster.ledger.catalog.ObjectSet;
 import winnow.cluster.overlay.Seating;
 
 /**
- * Which nodes keep an aggregate. Its hash picks them, so one that fails or joins moves only its
- * own.
+ * Which nodes keep a slice of a table's projections, and under what name. A hash picks them, so one
+ * that fails or joins moves only its own. A table's projections share their keepers, and so their
+ * steps.
  */
 public final class GroupKeepers {
-  public static final int COPIES = 2;
+  private static final int COPIES = 3;
   private static final long MEASURE_MILLIS = 3000;
 
   private GroupKeepers() {}
 
-  /** The members that are in line to keep it, from the first on. */
-  public static Stream<Integer> inLine(Cluster cluster, long hash) {
-    return cluster.active().stream().map(Member::id).sorted(Seating.of(cluster).keepersFirst(hash));
+  /** Those that should keep it now, in the order in which they are asked. */
+  public static List<Integer> of(Cluster cluster, long table, int slice) {
+    return among(cluster, Member::up, table, slice);
   }
 
-  /** Those that should keep it now. */
-  public static List<Integer> of(Cluster cluster, long hash) {
-    return inLine(cluster, hash).filter(cluster::isUp).limit(COPIES).toList();
+  /** Those that would keep it if all were up. */
+  public static List<Integer> usual(Cluster cluster, long table, int slice) {
+    return among(cluster, _ -> true, table, slice);
+  }
+
+  /** No zone gets a second keeper before each has one. */
+  private static List<Integer> among(
+      Cluster cluster, Predicate<Member> eligible, long table, int slice) {
+    Seating seating = Seating.of(cluster);
+    long hash = Hashing.komihash5_0().hashLongLongToLong(table, slice);
+    List<Member> line = new ArrayList<>(cluster.active().stream().filter(eligible).toList());
+    line.sort(Comparator.comparing(Member::id, seating.keepersFirst(hash)));
+    Map<String, Integer> inZone = new HashMap<>();
+    Map<Member, Integer> turn = new HashMap<>();
+    line.forEach(member -> turn.put(member, inZone.merge(member.place().zone(), 1, Integer::sum)));
+    line.sort(
+        Comparator.comparing((Member member) -> seating.isSpared(member.id()))
+            .thenComparing(member -> turn.getOrDefault(member, 0)));
+    return line.stream().limit(COPIES).map(Member::id).toList();
+  }
+
+  /** What a slice is kept under, for a read at this watermark. */
+  public static String nameOf(KeptLayout layout, int slice, LedgerState state, long watermark) {
+    String name =
+        layout.name(state.catalog().floorOf(layout.shown().table()).at(watermark)) + "_" + slice;
+    return layout.subtracts() ? name + "_" + state.barriers().outvotedAt() : name;
   }
 
   /** The copies of a state's views, on those of their keepers that answer. */
@@ -38,7 +68,7 @@ public final class GroupKeepers {
     List<CompletableFuture<GroupMessages.Measured>> answers =
         views.all().stream()
             .filter(View::materialized)
-            .flatMap(view -> of(state.cluster(), view.id()).stream())
+            .flatMap(view -> of(state, view).stream())
             .distinct()
             .map(
                 node ->
@@ -49,5 +79,17 @@ public final class GroupKeepers {
     return answers.stream()
         .flatMap(answer -> WinnowException.await(answer).copies().stream())
         .filter(copy -> views.get(copy.view()) != null);
+  }
+
+  /** Those of a view's first slice, even if the view cannot be planned. */
+  public static List<Integer> of(LedgerState state, View view) {
+    long table =
+        view.sources().stream()
+            .map(state.catalog()::table)
+            .filter(source -> source != null)
+            .mapToLong(source -> source.id())
+            .findFirst()
+            .orElse(view.id());
+    return of(state.cluster(), table, 0);
   }
 }

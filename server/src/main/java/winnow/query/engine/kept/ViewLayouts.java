@@ -120,7 +120,9 @@ public final class ViewLayouts {
       KeptLayout layout = planned.computeIfAbsent(id, _ -> plan.get());
       next.byTable
           .computeIfAbsent(layout.shown().table(), _ -> new ArrayList<>())
-          .add(new Entry(id, layout, slices, GroupKeepers.of(next.cluster, id)));
+          .add(
+              new Entry(
+                  id, layout, slices, GroupKeepers.of(next.cluster, layout.shown().table(), 0)));
     } catch (RuntimeException failure) {
       next.failures.put(id, faultOf(id, WinnowException.of(failure)));
     }
