@@ -286,6 +286,9 @@ class SwappedCopyTest {
             + "TABLE t@ LIMIT 1; COMMIT; INSERT INTO next@ TABLE v@; COMMIT; INSERT INTO next@ TABLE t@",
         COPY + "SELECT t.id, amount * s.id AS amount FROM t@ t, spare@ s",
         COPY + "SELECT id / 3 AS id, amount FROM t@",
+        COPY + "SELECT DISTINCT id, amount FROM raw.t@",
+        COPY + "SELECT DISTINCT id / 3 AS id, amount FROM t@",
+        COPY + "SELECT id, amount FROM t@ GROUP BY id, ROLLUP (amount)",
         "CREATE TABLE next@ (PRIMARY KEY (id, amount)) AS SELECT id, amount FROM raw.t@ ORDER BY _seq",
         "CREATE TABLE step@ (PRIMARY KEY (id)) AS TABLE v@; COMMIT;" + COPY + "TABLE step@"
       })
@@ -319,6 +322,8 @@ class SwappedCopyTest {
         "SELECT id::bigint, amount FROM t@",
         "SELECT id::numeric(20, 2), amount FROM t@",
         "SELECT id::text, amount FROM t@",
+        "SELECT DISTINCT * FROM t@",
+        "SELECT id, amount, count(*) FROM t@ GROUP BY amount, id",
         "SELECT t.id, amount, s.id AS found FROM t@ t LEFT JOIN spare@ s ON s.id = t.id",
         "SELECT * FROM t@ WHERE id IN (TABLE spare@)",
         "SELECT id, sum(amount) AS amount FROM t@ GROUP BY id",

@@ -87,11 +87,21 @@ public record KeptWinners(Set<Long> tables, boolean replays) {
         yield isUnique(input, part(columns, 0, input));
       }
       case Plan.Aggregate groups ->
-          IntStream.range(0, groups.keys().size()).allMatch(columns::contains);
+          IntStream.range(0, groups.keys().size()).allMatch(columns::contains)
+              || hasOneRowEach(groups, columns);
       case Plan.Values values -> values.rows().size() <= 1;
       case Plan.Join join -> isUniqueJoin(join, columns);
       default -> false;
     };
+  }
+
+  /** Whether those of the columns that are its keys tell the input's rows apart already. */
+  private static boolean hasOneRowEach(Plan.Aggregate groups, Set<Integer> columns) {
+    List<Expr> keys = groups.keys();
+    return !groups.phase().takesStates()
+        && isUnique(
+            groups.input(),
+            columns(columns.stream().filter(at -> at >= 0 && at < keys.size()).map(keys::get)));
   }
 
   private static boolean isUniqueJoin(Plan.Join join, Set<Integer> columns) {

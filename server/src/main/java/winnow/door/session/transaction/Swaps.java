@@ -41,8 +41,7 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
         if (lack != null) {
           throw new WinnowException(
               SqlState.WRONG_STATE,
-              "table \"%s\" cannot give way to its copy \"%s\", which lacks %s"
-                  .formatted(source.name(), nameOfCopy(link), lack),
+              cannotGiveWay(source.name(), nameOfCopy(link)) + ", which lacks " + lack,
               "Stop the feeds, and add the rows with _seq >= %d to the copy. To go on without what it lacks, SET winnow.check_copies = off."
                   .formatted(link.watermark()));
         }
@@ -69,11 +68,16 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
   private static WinnowException otherWinners(String source, @Nullable String copy) {
     return new WinnowException(
         SqlState.WRONG_STATE,
-        "table \"%s\" cannot give way to its copy \"%s\", in which keys may have other winners"
-            .formatted(source, copy),
+        cannotGiveWay(source, copy) + ", in which keys may have other winners",
         "Make a new copy, from the table itself with one row for each key, or from all of raw.%s with ORDER BY _seq."
                 .formatted(Identifiers.quote(source))
             + " To go on with this one, SET winnow.check_copies = off.");
+  }
+
+  /** A copy that this transaction has made may be known only by the name that it takes. */
+  private static String cannotGiveWay(String source, @Nullable String copy) {
+    return "table \"%s\" cannot give way to its copy%s"
+        .formatted(source, copy == null || copy.equals(source) ? "" : " \"" + copy + "\"");
   }
 
   /** The links that no later change needs. */
