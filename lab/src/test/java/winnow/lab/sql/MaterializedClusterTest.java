@@ -48,8 +48,9 @@ class MaterializedClusterTest {
         execute(db, ROWS.formatted(GROUPS + 1, GROUPS + 50_000));
         assertThat(rows(db, TOTALS)).containsExactly("1200000|1250000|1250000");
         assertThat(KeptViews.answer(db, TOTALS)).isTrue();
+        // On disk, two hex digits of a key share a byte.
         assertThat(number(db, "SELECT min(bytes) FROM sys.materialized_views"))
-            .isGreaterThan(110 << 20);
+            .isGreaterThan(GROUPS * 96 / 2);
       }
       Map<Boolean, List<Integer>> keeps =
           Stream.of(0, 1, 2, 3)

@@ -26,11 +26,21 @@ public final class BatchCodec {
 
   /** Encodes only rows {@code [from, to)}. */
   public static byte[] encode(Batch batch, int from, int to) {
+    return encode(batch, from, to, false);
+  }
+
+  /** See {@link ColumnEncoder#tight}. */
+  public static byte[] encodeTightly(Batch batch) {
+    return encode(batch, 0, batch.rows(), true);
+  }
+
+  private static byte[] encode(Batch batch, int from, int to, boolean tight) {
     List<ColumnEncoder> encoders = new ArrayList<>(batch.columns().size());
     int start = HEADER_BYTES + Integer.BYTES * batch.columns().size();
     int size = start;
     for (Column column : batch.columns()) {
-      encoders.add(ColumnEncoder.of(column, from, to));
+      encoders.add(
+          tight ? ColumnEncoder.tight(column, from, to) : ColumnEncoder.of(column, from, to));
       size = Math.addExact(size, encoders.getLast().sizeBytes());
     }
     Effort.copying(size);

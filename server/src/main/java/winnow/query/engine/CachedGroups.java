@@ -43,7 +43,7 @@ final class CachedGroups {
     this.host = host;
     this.ledger = ledger;
     this.work = work;
-    this.folder = folder.forCache(MOST_BYTES_EACH / 4);
+    this.folder = folder;
   }
 
   /**

@@ -28,7 +28,11 @@ final class GroupServer {
   private static final long IDLE_MILLIS = 60_000;
 
   private record OpenRead(
-      KeptLayout layout, RunStack.Pinned pinned, GroupMessages.Open asked, long usedMillis) {}
+      KeptLayout layout,
+      RunStack.Pinned pinned,
+      GroupMessages.Open asked,
+      long[] ranges,
+      long usedMillis) {}
 
   private final Host host;
   private final Ledger ledger;
@@ -73,17 +77,18 @@ final class GroupServer {
 
   private GroupMessages.Opened open(GroupMessages.Open open) {
     KeptGroups groups = keeping.find(open);
-    if (groups == null) {
+    if (groups == null || open.wanted() == null) {
       throw new WinnowException(SqlState.UNAVAILABLE, "this node does not keep those groups");
     }
     long wanted = open.page().bindings().watermark();
     KeptRows.stateAt(ledger, wanted);
     try (RunStack.Pinned pinned = groups.pin(open)) {
       opened.increment();
-      OpenRead read = new OpenRead(groups.layout(), pinned, open, host.nowMillis());
-      long[] ends = GroupRun.pageEnds(pinned.runs(), open.ranges());
+      long[] ranges = open.wanted().ranges(pinned.runs());
+      OpenRead read = new OpenRead(groups.layout(), pinned, open, ranges, host.nowMillis());
+      long[] ends = GroupRun.pageEnds(pinned.runs(), ranges);
       if (ends.length == 1) {
-        List<Batch> rows = page(read, open.ranges());
+        List<Batch> rows = page(read, ranges);
         if (rows.stream().mapToLong(Vectors::heapBytes).sum() <= GroupMessages.SMALL_PAGE_BYTES) {
           return new GroupMessages.Opened(pinned.watermark(), rows, 0, new long[0]);
         }
@@ -97,7 +102,7 @@ final class GroupServer {
   /** The same read with its runs pinned once more. */
   private OpenRead used(OpenRead read) {
     read.pinned.runs().forEach(GroupRun::retain);
-    return new OpenRead(read.layout, read.pinned, read.asked, host.nowMillis());
+    return new OpenRead(read.layout, read.pinned, read.asked, read.ranges, host.nowMillis());
   }
 
   private GroupMessages.Fetched fetch(GroupMessages.Fetch fetch) {
@@ -107,7 +112,7 @@ final class GroupServer {
     }
     try (RunStack.Pinned _ = read.pinned) {
       return new GroupMessages.Fetched(
-          page(read, GroupPositions.within(read.asked.ranges(), fetch.from(), fetch.to())));
+          page(read, GroupPositions.within(read.ranges, fetch.from(), fetch.to())));
     }
   }
 

@@ -2,7 +2,6 @@ package winnow.query.engine;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -79,7 +78,10 @@ final class KeptGroups {
     this.folder = folder;
     this.layout = layout;
     this.name = name;
-    stack = new RunStack(folder, folder.recover(name, ledger::includes));
+    stack = new RunStack(folder, name, folder.recover(name, ledger::includes));
+    if (stack.start() > 0) {
+      stack.dropBefore(Long.MAX_VALUE);
+    }
     steppedMillis = host.nowMillis() - LAST_RETRY_MILLIS;
   }
 
@@ -251,31 +253,23 @@ final class KeptGroups {
 
   /** Starts a merge, if one is due. */
   void merge() {
-    RunStack.Pinned due = isResting() ? null : stack.beginMerge(host.nowMillis());
+    RunStack.Merge due = isResting() ? null : stack.beginMerge(host.nowMillis());
     if (due != null) {
       var _ = attempt(() -> merge(due));
     }
   }
 
-  private void merge(RunStack.Pinned due) {
-    GroupRun merged = null;
+  private void merge(RunStack.Merge due) {
     try (due) {
-      merged =
-          work.run(
-              KeeperWork.Sort.MERGE,
-              bindings(due.watermark(), Priority.LOW),
-              query -> merged(due.runs(), query));
-    } finally {
-      stack.endMerge(due.runs(), merged);
+      work.run(
+          KeeperWork.Sort.MERGE,
+          bindings(due.span().to(), Priority.LOW),
+          query -> {
+            due.run(new GroupMerge(layout, query.execution()));
+            return true;
+          });
     }
     merge();
-  }
-
-  private GroupRun merged(List<GroupRun> runs, Query query) {
-    GroupRun.Span last = runs.getLast().span();
-    GroupRun.Span span =
-        new GroupRun.Span(runs.getFirst().span().from(), last.to(), last.bookmark());
-    return folder.write(name, span, new GroupMerge(layout, query.execution()).readAll(runs));
   }
 
   /** Thousands of readers may wait for one short step, and none waits for a merge. */

@@ -1,7 +1,6 @@
 package winnow.query.engine;
 
 import java.time.ZoneId;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +12,19 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
+import winnow.base.wire.ClusterLevel;
 import winnow.query.engine.kept.GroupPositions;
 import winnow.query.engine.kept.KeptAggregate;
 import winnow.query.engine.kept.KeptLayout;
 import winnow.query.engine.kept.ViewLayouts;
+import winnow.query.engine.kept.WantedGroups;
 import winnow.query.exec.Typing;
 import winnow.query.exec.memory.Ticket;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.Pushdown;
+import winnow.rows.segment.Condition;
 
 /**
  * Has a plan read kept groups in place of the aggregates that make them. A view is expanded like
@@ -51,7 +53,9 @@ final class KeptPlans {
   static Plan bind(Query query, Plan plan, boolean mayRun) {
     Plan bound = mayRun ? query.bound(plan) : query.execution().bind(plan);
     boolean hasViews = !query.shared().views().byTable().isEmpty();
-    if ((!hasViews && query.shared().large().isEmpty()) || !query.usesCache()) {
+    if ((!hasViews && query.shared().large().isEmpty())
+        || !query.usesCache()
+        || ClusterLevel.current() < WantedGroups.LEVEL) {
       return bound;
     }
     KeptPlans plans = new KeptPlans(query, mayRun);
@@ -112,25 +116,28 @@ final class KeptPlans {
           new KeptRows.Asked(
               view,
               condition,
-              ranges(layout, Plans.scans(bound).findAny().orElseThrow(), condition),
+              wanted(layout, Plans.scans(bound).findAny().orElseThrow(), condition),
               page);
       found.merge(bound, asked, (first, other) -> isLookup(other) ? other : first);
     }
   }
 
-  private static long[] ranges(KeptLayout layout, Plan.Scan scan, Expr onKeys) {
+  private static WantedGroups wanted(KeptLayout layout, Plan.Scan scan, Expr onKeys) {
     List<Integer> keys = IntStream.range(0, layout.shown().keys().size()).boxed().toList();
-    Column firstKeys =
-        KeySearch.fewestValues(
-            Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), keys, onKeys)), 0);
-    return firstKeys == null
-        ? new long[] {0, GroupPositions.END}
-        : new GroupPositions(layout).rangesOf(firstKeys);
+    Pushdown conditions = Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), keys, onKeys));
+    GroupPositions positions = new GroupPositions(layout);
+    Column leading = KeySearch.fewestValues(conditions, positions.leadingKey());
+    for (Condition condition : conditions.conditions()) {
+      if (condition instanceof Condition.Between(int key, long low, long high)
+          && key == positions.timeKey()) {
+        return positions.wanted(leading, low, high);
+      }
+    }
+    return positions.wanted(leading, Long.MIN_VALUE, Long.MAX_VALUE);
   }
 
   static boolean isLookup(KeptRows.Asked asked) {
-    return asked.ranges().length <= 2 * FEW_KEYS
-        && !Arrays.equals(asked.ranges(), new long[] {0, GroupPositions.END});
+    return asked.wanted().leadingValues() > 0 && asked.wanted().leadingValues() <= FEW_KEYS;
   }
 
   /** Whether the coordinator adds up many kept groups, which a scan would share among nodes. */

@@ -24,6 +24,7 @@ import winnow.query.engine.kept.GroupMessages;
 import winnow.query.engine.kept.GroupPositions;
 import winnow.query.engine.kept.KeptLayout;
 import winnow.query.engine.kept.ViewLayouts;
+import winnow.query.engine.kept.WantedGroups;
 import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
 import winnow.query.exec.memory.Reservation;
@@ -47,11 +48,11 @@ final class KeptRows implements Batches {
   /**
    * What is read.
    *
-   * @param onKeys with {@code ranges} and {@code page}, as in {@link GroupMessages.Open}
+   * @param onKeys with {@code wanted} and {@code page}, as in {@link GroupMessages.Open}
    */
-  record Asked(ViewLayouts.Entry view, Expr onKeys, long[] ranges, Plan page) {
+  record Asked(ViewLayouts.Entry view, Expr onKeys, WantedGroups wanted, Plan page) {
     Asked with(Plan otherPage) {
-      return new Asked(view, onKeys, ranges, otherPage);
+      return new Asked(view, onKeys, wanted, otherPage);
     }
   }
 
@@ -133,7 +134,7 @@ final class KeptRows implements Batches {
         new GroupMessages.Open(
             GroupKeepers.nameOf(asked.view.layout(), 0, query.state(), query.watermark()),
             mayMove,
-            GroupPositions.within(asked.ranges, reached, GroupPositions.END),
+            asked.wanted.from(reached),
             asked.onKeys,
             query.fragment(asked.page, List.of()),
             asked.view.id() == ViewLayouts.NO_VIEW ? asked.view.layout().shown() : null);

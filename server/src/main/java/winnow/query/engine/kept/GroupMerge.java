@@ -3,16 +3,17 @@ package winnow.query.engine.kept;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
-import winnow.base.row.Effort;
+import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Streams;
 import winnow.query.exec.aggregate.GroupStates;
 import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.RowOrder;
-import winnow.query.exec.vector.Sorter;
 import winnow.query.exec.vector.VectorAppender;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
@@ -21,18 +22,20 @@ import winnow.query.plan.SortKey;
 
 /**
  * Adds up the stored rows of each group. Their positions bring them together, so nothing is hashed.
+ * For one thread.
  */
 public final class GroupMerge {
-  private static final List<SortKey> BY_POSITION =
-      List.of(SortKey.ascending(new Expr.Ref(0, Type.INT8)));
+  /** The pieces, their concatenation, their order, and the result. */
+  private static final int COPIES = 4;
 
-  /** The pieces, their concatenation, and the result. */
-  private static final int COPIES = 3;
+  /** More rows go through the sort that can spill. */
+  private static final long SORTED_AT_ONCE_BYTES = 8 << 20;
 
   private final KeptLayout layout;
   private final Execution execution;
   private final int firstState;
   private final RowOrder keyOrder;
+  private @Nullable GroupStates states;
 
   public GroupMerge(KeptLayout layout, Execution execution) {
     this.layout = layout;
@@ -44,9 +47,48 @@ public final class GroupMerge {
 
   /** Stored rows, in order and one for each group, from keys and states in any order. */
   public Batches sort(Batches groups) {
-    Batches placed = Streams.map(groups, new GroupPositions(layout)::addTo);
+    return sort(groups, 0, 1);
+  }
+
+  /** The same, of one slice's groups only. */
+  public Batches sort(Batches groups, int slice, int slices) {
+    Batches all = Streams.map(groups, new GroupPositions(layout)::addTo);
+    Batches placed =
+        slices == 1 ? all : Streams.map(all, WantedGroups.ALL.inSlice(slice, slices)::select);
+    Reservation memory = execution.scratch().reserve();
+    return Streams.closing(
+        Streams.lazy(() -> sortPlaced(placed, memory)),
+        () -> {
+          memory.close();
+          placed.close();
+        });
+  }
+
+  private Batches sortPlaced(Batches placed, Reservation memory) {
+    List<Batch> start = new ArrayList<>();
+    long bytes = 0;
+    for (Batch batch; (batch = placed.next()) != null; ) {
+      start.add(batch);
+      bytes += Vectors.plainBytes(batch);
+      if (bytes > SORTED_AT_ONCE_BYTES || !memory.tryResizeIfPlenty(COPIES * bytes)) {
+        Batches first =
+            Streams.closing(
+                Batches.of(start),
+                () -> {
+                  start.clear();
+                  memory.shrinkTo(0);
+                });
+        return sortMany(Streams.concat(2, part -> part == 0 ? first : placed));
+      }
+    }
+    return Batches.of(start.isEmpty() ? start : List.of(merge(start)));
+  }
+
+  private Batches sortMany(Batches placed) {
     Batches sorted =
-        execution.run(new Plan.Sort(new Plan.Input(0, layout.types()), BY_POSITION), _ -> placed);
+        execution.run(
+            new Plan.Sort(new Plan.Input(0, layout.types()), PositionOrder.BY_POSITION),
+            _ -> placed);
     // The rows of a batch's last position may go on in the next.
     List<Batch> open = new ArrayList<>();
     Batches closed =
@@ -73,12 +115,14 @@ public final class GroupMerge {
     int fruitful = 0;
     for (GroupRun run : runs) {
       int before = pieces.size();
-      for (int i = 0; i < ranges.length; i += 2) {
-        run.read(ranges[i], ranges[i + 1], pieces);
-      }
+      run.read(ranges, pieces);
       fruitful += pieces.size() > before ? 1 : 0;
     }
-    QueryTask.footprint().add(COPIES * pieces.stream().mapToLong(Vectors::heapBytes).sum());
+    long bytes = 0;
+    for (Batch piece : pieces) {
+      bytes += piece.sizeBytes();
+    }
+    QueryTask.footprint().add(COPIES * bytes);
     Batch merged = fruitful > 1 ? merge(pieces) : VectorAppender.concat(pieces, layout.types());
     return runs.getFirst().span().from() == 0 ? layout.settled(merged) : merged;
   }
@@ -95,49 +139,29 @@ public final class GroupMerge {
 
   private Batch merge(List<Batch> pieces) {
     Batch all = VectorAppender.concat(pieces, layout.types());
-    int[] groupOf = new int[all.rows()];
-    int[] firstRows = new int[all.rows()];
-    int groups =
-        number(all, Sorter.sort(BY_POSITION, Vectors.columns(all, 0, 1)), groupOf, firstRows);
+    GroupNumbers numbers =
+        new GroupNumbers(
+            PositionOrder.of((LongColumn) all.column(0)),
+            Vectors.columns(all, 1, firstState),
+            keyOrder);
+    int groups = numbers.groups;
     if (groups == all.rows()) {
-      return Arrays.equals(firstRows, 0, groups, Vectors.ascending(groups), 0, groups)
+      return Arrays.equals(numbers.firstRows, 0, groups, Vectors.ascending(groups), 0, groups)
           ? all
-          : all.gather(firstRows, groups);
+          : RowCopies.gather(all, numbers.firstRows, groups);
     }
-    GroupStates states = execution.states(layout.stored().calls());
+    if (states == null) {
+      states = execution.states(layout.stored().calls());
+    }
     states.ensure(groups);
     states.merge(
         Vectors.columns(all, firstState, all.columns().size()),
         Vectors.ascending(all.rows()),
-        groupOf,
+        numbers.groupOf,
         all.rows());
+    Batch sums = new Batch(groups, states.states(0, groups));
+    states.clear();
     return Vectors.beside(
-        Vectors.columns(all, 0, firstState).gather(firstRows, groups),
-        new Batch(groups, states.states(0, groups)));
-  }
-
-  /** Gives each row a group, and each group its first row. Returns how many groups there are. */
-  private int number(Batch all, int[] order, int[] groupOf, int[] firstRows) {
-    long[] positions = Vectors.longs(all.column(0));
-    Batch keys = Vectors.columns(all, 1, firstState);
-    int groups = 0;
-    int firstAtPosition = 0;
-    long position = -1;
-    for (int row : order) {
-      if (positions[row] != position) {
-        position = positions[row];
-        firstAtPosition = groups;
-      }
-      int group = firstAtPosition;
-      while (group < groups && keyOrder.compare(keys, firstRows[group], keys, row) != 0) {
-        Effort.tick();
-        group++;
-      }
-      if (group == groups) {
-        firstRows[groups++] = row;
-      }
-      groupOf[row] = group;
-    }
-    return groups;
+        RowCopies.gather(Vectors.columns(all, 0, firstState), numbers.firstRows, groups), sums);
   }
 }

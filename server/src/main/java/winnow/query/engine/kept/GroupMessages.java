@@ -20,7 +20,7 @@ public final class GroupMessages {
    *
    * @param name as {@link KeptLayout#name} gives it
    * @param orLater whether a later watermark will do
-   * @param ranges the starts and ends of the wanted positions
+   * @param wanted null only from an earlier release, whose groups have other names
    * @param onKeys a condition that all wanted groups pass
    * @param page is run on the merged rows of each page. Its bindings have the watermark.
    * @param unnamed the aggregate, if it is no view
@@ -28,7 +28,7 @@ public final class GroupMessages {
   public record Open(
       String name,
       boolean orLater,
-      long[] ranges,
+      @Nullable WantedGroups wanted,
       Expr onKeys,
       Fragment page,
       @Nullable KeptAggregate unnamed)

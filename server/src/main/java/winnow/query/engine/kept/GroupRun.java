@@ -1,145 +1,106 @@
 package winnow.query.engine.kept;
 
-import com.google.common.primitives.Ints;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.util.AbstractReferenceCounted;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
-import winnow.base.host.DiskFile;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
-import winnow.base.row.BatchCodec;
 import winnow.base.row.Batches;
-import winnow.base.row.Checksum;
-import winnow.base.row.Effort;
-import winnow.base.row.LittleEndian;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Bookmark;
-import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.Streams;
 import winnow.query.exec.vector.RowWidths;
 import winnow.query.exec.vector.Vectors;
 
 /**
- * A file of what an aggregate's groups gained between two watermarks, in the order of their
- * positions. It is closed when its last user has released it.
- *
- * <pre>
- * each block   i32 CRC-32C of the rest, then rows as {@link BatchCodec} writes them
- * contents     a sealed {@link Contents}
- * end          i32 length of the contents
- * </pre>
+ * What an aggregate's groups gained between two watermarks, in the order of their positions. Its
+ * blocks are in memory or in a {@link RunFile}. It is closed when its last user has released it.
  */
 public final class GroupRun extends AbstractReferenceCounted {
   static final int BLOCK_ROWS = 512;
   static final int BLOCK_BYTES = 48 << 10;
   private static final int BLOCKS_PER_PAGE = 24;
-  private static final int INDEX_BYTES_PER_BLOCK = 2 * Long.BYTES;
-  private static final Envelope<Contents> CONTENTS = new Envelope<>("group-run", 1, Contents.class);
 
   /**
-   * A run's last part.
+   * The watermarks that a run lies between.
    *
    * @param bookmark an entry at which the watermark had reached {@code to}
-   * @param firsts each block's first position
-   * @param ends where in the file each block ends
    */
-  record Contents(long from, long to, Bookmark bookmark, long groups, long[] firsts, long[] ends) {}
+  public record Span(long from, long to, Bookmark bookmark) {}
 
-  private final String path;
-  private final DiskFile file;
-  private final Contents contents;
+  /** Takes rows {@code [from, to)} of a block. */
+  interface Visitor {
+    void visit(RunBlock block, long[] positions, int from, int to);
+  }
+
+  private final Span span;
+  private final RunIndex index;
+  private final List<Batch> held;
+  private final @Nullable RunFile file;
+  private final boolean durable;
   private final MemoryPool.Claim memory;
   private volatile boolean damaged;
 
-  private GroupRun(String path, DiskFile file, Contents contents, MemoryPool indexes) {
-    this.path = path;
+  /** A run in memory. */
+  GroupRun(Span span, RunIndex index, List<Batch> blocks, MemoryPool.Claim memory) {
+    this.span = span;
+    this.index = index;
+    this.memory = memory;
+    held = blocks;
+    file = null;
+    durable = false;
+  }
+
+  GroupRun(RunFile file, boolean durable, MemoryPool.Claim memory) {
     this.file = file;
-    this.contents = contents;
-    memory = indexes.claim(0);
-    if (!memory.tryResize((long) INDEX_BYTES_PER_BLOCK * contents.firsts.length)) {
-      throw new WinnowException(
-          SqlState.OUT_OF_MEMORY, "this node has no memory left for the index of kept groups");
-    }
+    this.durable = durable;
+    this.memory = memory;
+    span = file.span();
+    index = file.index();
+    held = List.of();
   }
 
-  /** Fills an empty file with rows that are in order. */
-  static GroupRun write(String path, DiskFile file, Span span, Batches rows, MemoryPool indexes) {
-    LongStream.Builder firsts = LongStream.builder();
-    LongStream.Builder ends = LongStream.builder();
-    long size = 0;
-    long groups = 0;
-    for (Batch given; (given = rows.next()) != null; groups += given.rows()) {
-      Batch batch = Vectors.withoutDictionaries(given);
-      ByteBuf out = Unpooled.buffer(Ints.saturatedCast(batch.sizeBytes()));
-      RowWidths widths = new RowWidths(batch);
-      boolean narrow = Vectors.widestRow(batch) * BLOCK_ROWS <= BLOCK_BYTES;
-      int[] all = Vectors.ascending(batch.rows());
-      for (int from = 0, to; from < batch.rows(); from = to) {
-        int most = Math.min(batch.rows(), from + BLOCK_ROWS);
-        to = narrow ? most : widths.endWithin(BLOCK_BYTES, all, from, most);
-        byte[] block = BatchCodec.encode(batch, from, to);
-        out.writeIntLE(Checksum.of(block, 0, block.length)).writeBytes(block);
-        firsts.add(Vectors.longs(batch.column(0))[from]);
-        ends.add(size + out.writerIndex());
-        QueryTask.footprint().keep(2 * INDEX_BYTES_PER_BLOCK);
+  /** Rows that are in order, cut into blocks. */
+  static Batches blocksOf(Batches rows) {
+    return Streams.flatMap(rows, batch -> cut(Vectors.withoutDictionaries(batch)));
+  }
+
+  private static Batches cut(Batch batch) {
+    boolean narrow = Vectors.widestRow(batch) * BLOCK_ROWS <= BLOCK_BYTES;
+    RowWidths widths = new RowWidths(batch);
+    int[] all = narrow ? new int[0] : Vectors.ascending(batch.rows());
+    int[] next = {0};
+    return () -> {
+      int from = next[0];
+      if (from == batch.rows()) {
+        return null;
       }
-      file.write(size, out.nioBuffer());
-      size += out.writerIndex();
-    }
-    Contents contents =
-        new Contents(
-            span.from,
-            span.to,
-            span.bookmark,
-            groups,
-            firsts.build().toArray(),
-            ends.build().toArray());
-    byte[] sealed = CONTENTS.seal(contents);
-    file.write(size, Unpooled.buffer().writeBytes(sealed).writeIntLE(sealed.length).nioBuffer());
-    return new GroupRun(path, file, contents, indexes);
-  }
-
-  /** The watermarks that a run lies between, as in {@link Contents}. */
-  public record Span(long from, long to, Bookmark bookmark) {}
-
-  static GroupRun open(String path, DiskFile file, MemoryPool indexes) {
-    long end = file.size() - Integer.BYTES;
-    int length = end < 0 ? -1 : LittleEndian.getInt(bytes(file, end, end + Integer.BYTES), 0);
-    if (length < 0 || length > Math.min(end, 2 * indexes.capacityBytes())) {
-      throw damaged(path);
-    }
-    return new GroupRun(path, file, CONTENTS.open(bytes(file, end - length, end)), indexes);
-  }
-
-  private static byte[] bytes(DiskFile file, long from, long to) {
-    Effort.copying(to - from);
-    byte[] bytes = new byte[Math.toIntExact(to - from)];
-    file.read(from, bytes, 0, bytes.length);
-    return bytes;
-  }
-
-  private static WinnowException damaged(String path) {
-    return new WinnowException(SqlState.DATA_CORRUPTED, path + " is damaged");
-  }
-
-  String path() {
-    return path;
+      int most = Math.min(batch.rows(), from + BLOCK_ROWS);
+      next[0] = narrow ? most : widths.endWithin(BLOCK_BYTES, all, from, most);
+      return RowCopies.range(batch, from, next[0]);
+    };
   }
 
   public Span span() {
-    return new Span(contents.from, contents.to, contents.bookmark);
+    return span;
   }
 
   public long groups() {
-    return contents.groups;
+    return index.groups();
   }
 
+  /** In memory or on disk. */
   public long sizeBytes() {
-    return startOf(contents.ends.length);
+    return index.startOf(index.ends().length);
+  }
+
+  /** Whether it outlives the process. */
+  public boolean isDurable() {
+    return durable;
   }
 
   /** Whether a read has failed. */
@@ -147,48 +108,63 @@ public final class GroupRun extends AbstractReferenceCounted {
     return damaged;
   }
 
-  private long startOf(int block) {
-    return block == 0 ? 0 : contents.ends[block - 1];
+  /** Null if it is in memory. */
+  @Nullable RunFile file() {
+    return file;
   }
 
-  private int blocksBelow(long position) {
-    return GroupPositions.countBelow(contents.firsts, contents.firsts.length, position);
+  int[] days() {
+    return index.days();
   }
 
-  /** Adds the rows at positions {@code [from, to)}. */
-  void read(long from, long to, List<Batch> into) {
-    int first = Math.max(0, blocksBelow(from) - 1);
-    int end = blocksBelow(to);
-    for (int block = first; block < end; block++) {
-      byte[] bytes = checked(block);
-      if (block > first && block < end - 1) {
-        into.add(BatchCodec.decode(bytes, Integer.BYTES));
-        continue;
-      }
-      int rows = BatchCodec.rows(bytes, Integer.BYTES);
-      long[] positions =
-          Vectors.longs(BatchCodec.decode(bytes, Integer.BYTES, new int[] {0}, 0, rows).column(0));
-      int low = GroupPositions.countBelow(positions, rows, from);
-      int high = GroupPositions.countBelow(positions, rows, to);
-      if (low < high) {
-        into.add(BatchCodec.decode(bytes, Integer.BYTES, low, high));
+  /** Adds the rows within ascending ranges of positions. */
+  void read(long[] ranges, List<Batch> into) {
+    visit(ranges, (block, _, from, to) -> into.add(block.rows(from, to)));
+  }
+
+  /** Shows the rows within ascending ranges of positions, in order. No block is read twice. */
+  void visit(long[] ranges, Visitor visitor) {
+    int opened = -1;
+    RunBlock block = null;
+    long[] positions = {};
+    for (int range = 0; range < ranges.length; range += 2) {
+      long from = ranges[range];
+      long to = ranges[range + 1];
+      int end = hasDayOf(from, to) ? index.blocksBelow(to) : 0;
+      for (int at = Math.max(0, index.blocksBelow(from) - 1); at < end; at++) {
+        if (block == null || at != opened) {
+          opened = at;
+          block = block(at);
+          positions = block.positions();
+        }
+        int low = GroupPositions.countBelow(positions, block.size(), from);
+        int high = GroupPositions.countBelow(positions, block.size(), to);
+        if (low < high) {
+          visitor.visit(block, positions, low, high);
+        }
       }
     }
   }
 
-  private byte[] checked(int block) {
+  /** Whether it has groups on any day that positions {@code [from, to)} lie in. */
+  boolean hasDayOf(long from, long to) {
+    int found = Arrays.binarySearch(index.days(), GroupPositions.dayOf(from));
+    int next = found >= 0 ? found : ~found;
+    return next < index.days().length && index.days()[next] <= GroupPositions.dayOf(to - 1);
+  }
+
+  private RunBlock block(int block) {
     try {
-      byte[] bytes = bytes(file, startOf(block), startOf(block + 1));
-      if (LittleEndian.getInt(bytes, 0)
-          == Checksum.of(bytes, Integer.BYTES, bytes.length - Integer.BYTES)) {
-        return bytes;
-      }
+      return file == null ? new RunBlock.Decoded(held.get(block)) : file.block(block);
     } catch (UncheckedIOException unreadable) {
       damaged = true;
       throw unreadable;
+    } catch (WinnowException failure) {
+      if (failure.state().equals(SqlState.DATA_CORRUPTED)) {
+        damaged = true;
+      }
+      throw failure;
     }
-    damaged = true;
-    throw damaged(path);
   }
 
   /**
@@ -197,35 +173,40 @@ public final class GroupRun extends AbstractReferenceCounted {
    */
   public static long[] pageEnds(List<GroupRun> runs, long[] ranges) {
     LongStream.Builder ends = LongStream.builder();
-    int[] next = new int[runs.size()];
+    RunIndex[] indexes = runs.stream().map(run -> run.index).toArray(RunIndex[]::new);
+    int[] next = new int[indexes.length];
     long bytes = 0;
     for (int range = 0; range < ranges.length; range += 2) {
       long position = ranges[range];
+      // A range that starts in the blocks where the last one ended adds nothing.
+      long blockBytes = 0;
       for (int i = 0; i < next.length; i++) {
-        next[i] = runs.get(i).blocksBelow(position);
+        int below = indexes[i].blocksBelow(position);
+        blockBytes = below == next[i] ? blockBytes : BLOCK_BYTES;
+        next[i] = below;
       }
-      for (long blockBytes = 0; position < ranges[range + 1]; ) {
+      while (true) {
         if (bytes >= BLOCKS_PER_PAGE * BLOCK_BYTES) {
           ends.add(position);
           bytes = 0;
         }
-        bytes += Math.max(BLOCK_BYTES, blockBytes);
+        bytes += blockBytes;
         int least = 0;
         for (int i = 1; i < next.length; i++) {
-          least = runs.get(i).firstOf(next[i]) < runs.get(least).firstOf(next[least]) ? i : least;
+          least = indexes[i].firstOf(next[i]) < indexes[least].firstOf(next[least]) ? i : least;
         }
-        GroupRun run = runs.get(least);
+        RunIndex index = indexes[least];
+        position = index.firstOf(next[least]);
+        if (position >= ranges[range + 1]) {
+          break;
+        }
         int block = next[least]++;
-        position = run.firstOf(block);
-        blockBytes =
-            position == GroupPositions.END ? 0 : run.startOf(block + 1) - run.startOf(block);
+        long stored = index.startOf(block + 1) - index.startOf(block);
+        // What is in a file may be packed.
+        blockBytes = runs.get(least).file == null ? stored : Math.max(BLOCK_BYTES, stored);
       }
     }
     return ends.add(GroupPositions.END).build().toArray();
-  }
-
-  private long firstOf(int block) {
-    return block < contents.firsts.length ? contents.firsts[block] : GroupPositions.END;
   }
 
   @Override
@@ -236,6 +217,8 @@ public final class GroupRun extends AbstractReferenceCounted {
   @Override
   protected void deallocate() {
     memory.close();
-    file.close();
+    if (file != null) {
+      file.file().close();
+    }
   }
 }

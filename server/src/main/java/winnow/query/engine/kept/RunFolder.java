@@ -1,9 +1,11 @@
 package winnow.query.engine.kept;
 
+import com.google.common.primitives.Longs;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -22,39 +24,37 @@ import winnow.cluster.ledger.Bookmark;
 import winnow.query.exec.Streams;
 
 /**
- * A node's files of kept groups, named {@code AGGREGATE-FROM-TO}. All can be computed again, so
- * only those that would take a while are synced. The others lose their names at once.
+ * Where a node's runs lie. All can be computed again, so only those that would take a while are
+ * durable: synced files named {@code AGGREGATE-FROM-TO-SERIAL}. The others stay in memory while
+ * there is room, and else in files that lose their names at once. Safe from any thread.
  */
 public final class RunFolder {
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
   private static final String FOLDER = "groups";
   private static final String DRAFT = "draft";
-  private static final long DURABLE_NUMBERS = 1 << 20;
-  private static final long UNLIMITED = Long.MAX_VALUE;
+  private static final long DURABLE_NUMBERS = 1 << 22;
+
+  /** No run's rows take more than this part of the memory. */
+  private static final int LARGEST_PART = 8;
 
   private final Disk disk;
-  private final MemoryPool indexes;
+  private final MemoryPool memory;
   private final long keepFreeBytes;
-  private final AtomicLong drafts;
-  private final long mostRunBytes;
+  private final AtomicLong serials;
+  private final ReplacedRuns replaced = new ReplacedRuns();
 
-  public RunFolder(Disk disk, MemoryPool indexes, long keepFreeBytes) {
-    this(disk, indexes, keepFreeBytes, new AtomicLong(), UNLIMITED);
-    deleteAll(DRAFT);
-  }
-
-  private RunFolder(
-      Disk disk, MemoryPool indexes, long keepFreeBytes, AtomicLong drafts, long mostRunBytes) {
+  /** The memory is for the runs' indexes, and most of what they leave for rows. */
+  public RunFolder(Disk disk, MemoryPool memory, long keepFreeBytes) {
     this.disk = disk;
-    this.indexes = indexes;
+    this.memory = memory;
     this.keepFreeBytes = keepFreeBytes;
-    this.drafts = drafts;
-    this.mostRunBytes = mostRunBytes;
-  }
-
-  /** The same folder, for runs of a limited size that are never synced. */
-  public RunFolder forCache(long runBytes) {
-    return new RunFolder(disk, indexes, keepFreeBytes, drafts, runBytes);
+    deleteAll(DRAFT);
+    serials =
+        new AtomicLong(
+            disk.list(FOLDER).stream()
+                .map(file -> Longs.tryParse(file.substring(file.lastIndexOf('-') + 1)))
+                .filter(Objects::nonNull)
+                .reduce(0L, Math::max));
   }
 
   /** The names of the aggregates that have files. */
@@ -76,27 +76,96 @@ public final class RunFolder {
     pathsOf(name).forEach(disk::delete);
   }
 
+  ReplacedRuns replaced() {
+    return replaced;
+  }
+
   /** Its users can still read it. */
   void delete(GroupRun run) {
     try {
-      disk.delete(run.path());
+      if (run.isDurable()) {
+        disk.delete(Objects.requireNonNull(run.file()).path());
+      }
     } finally {
       run.release();
     }
   }
 
-  /** Writes rows that are in order. A run without a name does not outlive its users. */
+  /** Stores rows that are in order. A run without a name does not outlive its users. */
   public GroupRun write(@Nullable String name, GroupRun.Span span, Batches rows) {
-    boolean durable =
-        name != null
-            && mostRunBytes == UNLIMITED
-            && (span.from() == 0 || span.to() - span.from() >= DURABLE_NUMBERS);
-    String draft = FOLDER + "/" + DRAFT + "-" + drafts.incrementAndGet();
-    String path = durable ? FOLDER + "/" + name + "-" + span.from() + "-" + span.to() : draft;
+    return name != null && (span.from() == 0 || span.to() - span.from() >= DURABLE_NUMBERS)
+        ? writeDurably(name, span, rows)
+        : hold(span, rows);
+  }
+
+  GroupRun writeDurably(String name, GroupRun.Span span, Batches rows) {
+    try (Batches blocks = GroupRun.blocksOf(rows)) {
+      return writeFile(name, span, blocks);
+    }
+  }
+
+  private GroupRun hold(GroupRun.Span span, Batches rows) {
+    MemoryPool.Claim claim = memory.claim(0);
+    try (Batches blocks = GroupRun.blocksOf(rows)) {
+      List<Batch> held = new ArrayList<>();
+      RunIndex.Builder builder = new RunIndex.Builder();
+      long bytes = 0;
+      for (Batch block; (block = blocks.next()) != null; ) {
+        held.add(block);
+        bytes += block.sizeBytes();
+        if (bytes > memory.capacityBytes() / LARGEST_PART || !reserveSpare(claim, bytes)) {
+          GroupRun run =
+              writeFile(
+                  null, span, Streams.concat(2, part -> part == 0 ? Batches.of(held) : blocks));
+          claim.close();
+          return run;
+        }
+        builder.add(block, block.sizeBytes());
+      }
+      RunIndex index = builder.build();
+      return new GroupRun(span, index, held, require(claim, bytes + index.heapBytes()));
+    } catch (RuntimeException failure) {
+      claim.close();
+      throw failure;
+    }
+  }
+
+  /** For what can be done without. It leaves a quarter of the memory to indexes. */
+  private boolean reserveSpare(MemoryPool.Claim claim, long bytes) {
+    return reserve(claim, bytes, memory.capacityBytes() / 4 * 3);
+  }
+
+  private boolean reserve(MemoryPool.Claim claim, long bytes, long ceilingBytes) {
+    while (!claim.tryResize(bytes, ceilingBytes)) {
+      if (!replaced.makeRoom()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private MemoryPool.Claim require(MemoryPool.Claim claim, long bytes) {
+    if (!reserve(claim, bytes, Long.MAX_VALUE)) {
+      throw new WinnowException(
+          SqlState.OUT_OF_MEMORY, "this node has no memory left for the index of kept groups");
+    }
+    return claim;
+  }
+
+  private GroupRun indexed(RunFile file, boolean durable) {
+    return new GroupRun(file, durable, require(memory.claim(0), file.index().heapBytes()));
+  }
+
+  private GroupRun writeFile(@Nullable String name, GroupRun.Span span, Batches blocks) {
+    long serial = serials.incrementAndGet();
+    String draft = FOLDER + "/" + DRAFT + "-" + serial;
+    boolean durable = name != null;
+    String path =
+        durable ? FOLDER + "/" + name + "-" + span.from() + "-" + span.to() + "-" + serial : draft;
     DiskFile file = disk.create(draft);
     GroupRun run = null;
-    try (Batches admitted = Streams.map(rows, batch -> admit(batch, file))) {
-      run = GroupRun.write(path, file, span, admitted, indexes);
+    try {
+      run = indexed(RunFile.write(path, file, span, blocks, durable, this::requireRoom), durable);
       if (durable) {
         file.sync();
         disk.rename(draft, path);
@@ -109,46 +178,58 @@ public final class RunFolder {
       if (run == null) {
         file.close();
       } else {
-        run.release();
+        delete(run);
       }
       disk.delete(draft);
       throw failure;
     }
   }
 
-  private Batch admit(Batch rows, DiskFile file) {
-    if (disk.freeBytes() < keepFreeBytes || file.size() > mostRunBytes) {
+  private void requireRoom() {
+    if (disk.freeBytes() < keepFreeBytes) {
       throw new WinnowException(SqlState.DISK_FULL, "there is no room on disk for the groups");
     }
-    return rows;
   }
 
   /**
-   * An aggregate's runs that follow each other from watermark 0, as far as they are whole and of
-   * this ledger's history. Its other files are deleted.
+   * The longest chain of an aggregate's runs that follow each other, are whole and are of this
+   * ledger's history. It may start at any watermark. Its other files are deleted.
    */
   public List<GroupRun> recover(String name, Predicate<Bookmark> isOurs) {
     List<GroupRun> found = new ArrayList<>();
     for (String path : pathsOf(name)) {
       DiskFile file = disk.open(path);
       try {
-        found.add(GroupRun.open(path, file, indexes));
+        found.add(indexed(RunFile.open(path, file, memory.capacityBytes()), true));
       } catch (WinnowException | UncheckedIOException unusable) {
         LOG.warn("The groups in {} will be computed again: {}", path, unusable.getMessage());
         file.close();
         disk.delete(path);
       }
     }
-    found.sort(
-        Comparator.comparingLong((GroupRun run) -> run.span().from())
-            .thenComparingLong(run -> -run.span().to()));
+    List<GroupRun> ours =
+        found.stream()
+            .filter(run -> isOurs.test(run.span().bookmark()))
+            .sorted(
+                Comparator.comparingLong((GroupRun run) -> run.span().from())
+                    .thenComparingLong(run -> -run.span().to()))
+            .toList();
+    List<GroupRun> longest =
+        ours.stream()
+            .map(first -> chain(ours, first.span().from()))
+            .max(
+                Comparator.comparingLong(
+                    chain -> chain.getLast().span().to() - chain.getFirst().span().from()))
+            .orElse(List.of());
+    found.stream().filter(run -> !longest.contains(run)).forEach(this::delete);
+    return longest;
+  }
+
+  private static List<GroupRun> chain(List<GroupRun> sorted, long start) {
     List<GroupRun> chain = new ArrayList<>();
-    for (GroupRun run : found) {
-      if (run.span().from() == (chain.isEmpty() ? 0 : chain.getLast().span().to())
-          && isOurs.test(run.span().bookmark())) {
+    for (GroupRun run : sorted) {
+      if (run.span().from() == (chain.isEmpty() ? start : chain.getLast().span().to())) {
         chain.add(run);
-      } else {
-        delete(run);
       }
     }
     return chain;
