@@ -41,6 +41,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Parsing rows](parsing-rows.md)
 - [Keys are read exactly](exact-keys.md)
 - [Making log blocks early, and packing them](packing-logs.md)
+- [Late rows no longer widen a segment's times](late-rows.md)
 - [Direct memory on the links](direct-memory.md)
 
 ## Storage

@@ -76,6 +76,7 @@ public sealed interface LifetimeCommand extends CatalogCommand {
               .map(volume -> volume.bounds().times());
       TimeSpan times =
           Stream.concat(Stream.ofNullable(floor.freedTimes()), Stream.concat(newer, archived))
+              .map(TimeSpan::withoutGap)
               .reduce(TimeSpan::plus)
               .orElse(null);
       return old.with(floor.freedTo(seq, awaited(state).isEmpty() ? times : TimeSpan.UNKNOWN));

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * their holders. Immutable, and searched as it is stored.
  *
  * @param words for each segment, in order of their ids: id, lot, checksum, rows and losers, first
- *     and end sequence number, and the column, least and greatest of its times
+ *     and end sequence number, and the gap and column, least and greatest of its times
  */
 public record SegmentList(long[] words) {
   private static final int WIDTH = 9;
@@ -29,7 +29,7 @@ public record SegmentList(long[] words) {
         (long) one.rows() << Integer.SIZE | one.losers(),
         one.firstSeq(),
         one.endSeq(),
-        one.times().column(),
+        (long) one.times().gap() << Integer.SIZE | one.times().column(),
         one.times().least(),
         one.times().greatest()
       };
@@ -65,7 +65,14 @@ public record SegmentList(long[] words) {
         words[i + 4],
         words[i + 5],
         checksum(at),
-        new TimeSpan((int) words[i + 6], words[i + 7], words[i + 8]));
+        times(at));
+  }
+
+  TimeSpan times(int at) {
+    int i = WIDTH * at;
+    int column = (int) words[i + 6];
+    int gap = column < 0 ? 0 : (int) (words[i + 6] >>> Integer.SIZE);
+    return new TimeSpan(column, words[i + 7], words[i + 8], gap);
   }
 
   /** For each lot, the part of it that is listed here, without holders. */

@@ -96,7 +96,8 @@ final class StoredExtents {
       long gaps,
       int timeColumn,
       long leastTime,
-      long timeWidth) {
+      long timeWidth,
+      int timeGap) {
     static Step between(Frozen before, Frozen segment, int set) {
       TimeSpan times = segment.times();
       return new Step(
@@ -108,14 +109,17 @@ final class StoredExtents {
           segment.endSeq() - segment.firstSeq() - segment.rows(),
           times.column(),
           times.least() - before.times().least(),
-          times.greatest() - times.least());
+          times.greatest() - times.least(),
+          times.gap());
     }
 
     Frozen from(Frozen before, List<Integer> holders, long checksum) {
       long first = before.firstSeq() + firstSeq;
       long least = before.times().least() + leastTime;
       TimeSpan times =
-          timeColumn < 0 ? TimeSpan.UNKNOWN : new TimeSpan(timeColumn, least, least + timeWidth);
+          timeColumn < 0
+              ? TimeSpan.UNKNOWN
+              : new TimeSpan(timeColumn, least, least + timeWidth, timeGap);
       return new Frozen(
           before.id() + id, holders, rows, losers, first, first + rows + gaps, checksum, times);
     }

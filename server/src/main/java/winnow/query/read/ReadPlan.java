@@ -85,7 +85,8 @@ public record ReadPlan(
       if (scan.mode().dropsLosers()
           && condition.column() == times.column()
           && condition instanceof Condition.OnLongs onTimes
-          && !onTimes.passesAny(times.least(), times.greatest())) {
+          && times.ranges().stream()
+              .noneMatch(range -> onTimes.passesAny(range.least(), range.greatest()))) {
         return false;
       }
     }

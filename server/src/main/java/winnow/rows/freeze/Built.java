@@ -3,6 +3,7 @@ package winnow.rows.freeze;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.TimeSpan;
 import winnow.rows.segment.OnePass;
 import winnow.rows.segment.Rows;
@@ -15,19 +16,21 @@ public record Built(FileId file, TimeSpan times) {
   /** Reads the times from a segment, as queries will read them. */
   static Built of(FileId file, Copy segment, @Nullable Table table) {
     int column = table == null ? -1 : TimeSpan.columnOf(table);
-    return new Built(file, timesOf(segment, column));
+    TimeSpan times = timesOf(segment, column);
+    return new Built(
+        file, ClusterLevel.current() < TimeSpan.LEVEL_OF_GAPS ? times.withoutGap() : times);
   }
 
   boolean describes(Copy segment) {
-    return times.equals(timesOf(segment, times.column()));
+    TimeSpan found = timesOf(segment, times.column());
+    return times.equals(found) || times.equals(found.withoutGap());
   }
 
   private static TimeSpan timesOf(Copy segment, int column) {
     if (column < 0) {
       return TimeSpan.UNKNOWN;
     }
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
+    TimeClusters clusters = new TimeClusters();
     // A column that was added after these rows is NULL in all of them.
     int rows = column < segment.rows().columnCount() ? segment.rows().rows() : 0;
     Rows source = OnePass.over(segment.rows());
@@ -36,14 +39,11 @@ public record Built(FileId file, TimeSpan times) {
       LongColumn times = (LongColumn) source.read(new int[] {column}, from, to).column(0);
       for (int row = 0; row < times.size(); row++) {
         long time = times.values()[row];
-        if ((time < least || time > greatest)
-            && !times.isNull(row)
-            && !segment.losers().contains(from + row)) {
-          least = Math.min(least, time);
-          greatest = Math.max(greatest, time);
+        if (clusters.isNew(time) && !times.isNull(row) && !segment.losers().contains(from + row)) {
+          clusters.add(time);
         }
       }
     }
-    return new TimeSpan(column, least, greatest);
+    return clusters.span(column);
   }
 }

@@ -3,10 +3,13 @@ package winnow.cluster.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.base.wire.Codec;
@@ -47,7 +50,10 @@ class SegmentsTest {
                   .toList());
       long day = from / 10;
       Predicate<TimeSpan> onDay =
-          span -> span.column() < 0 || (span.least() <= day && day <= span.greatest());
+          span ->
+              span.column() < 0
+                  || span.ranges().stream()
+                      .anyMatch(range -> range.least() <= day && day <= range.greatest());
       assertThat(segments.overlapping(0, Long.MAX_VALUE, onDay))
           .isEqualTo(expected.values().stream().filter(s -> onDay.test(s.times())).toList());
     }
@@ -62,6 +68,15 @@ class SegmentsTest {
     assertThat(extents.drop(2, 0).drop(1, 0)).isEqualTo(Extents.EMPTY);
   }
 
+  @Test
+  void aVolumesListKeepsTheTimes() {
+    List<Frozen> segments = LongStream.range(0, 5_000).mapToObj(this::segment).toList();
+    SegmentList list = SegmentList.of(segments, Collections.nCopies(segments.size(), 1L));
+
+    assertThat(IntStream.range(0, list.size()).mapToObj(list::times))
+        .containsExactlyElementsOf(segments.stream().map(Frozen::times).toList());
+  }
+
   private Frozen segment(long id) {
     int rows = 1 + random.nextInt(9);
     List<Integer> holders = List.of(1, 2 + random.nextInt(7));
@@ -70,7 +85,11 @@ class SegmentsTest {
           case 0 -> TimeSpan.UNKNOWN;
           case 1 -> new TimeSpan(2, Long.MAX_VALUE, Long.MIN_VALUE);
           case 2 -> new TimeSpan(2, Long.MIN_VALUE, Long.MAX_VALUE);
-          default -> new TimeSpan(2, id - random.nextInt(50), id);
+          default -> {
+            long late = id - random.nextInt(id % 2 == 0 ? 50 : 50_000);
+            yield TimeSpan.around(
+                2, Stream.of(new TimeSpan.Range(late - 9, late), new TimeSpan.Range(id - 20, id)));
+          }
         };
     return new Frozen(
         id,
