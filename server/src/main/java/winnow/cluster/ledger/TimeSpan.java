@@ -110,6 +110,6 @@ public record TimeSpan(int column, long least, long greatest, int gap) {
 
   private static long decoded(int bits) {
     int exponent = (bits >>> FRACTION_BITS) - 1;
-    return ((bits & (1 << FRACTION_BITS) - 1) + 1L << exponent) - 1;
+    return ((bits % (1 << FRACTION_BITS) + 1L) << exponent) - 1;
   }
 }

@@ -58,7 +58,7 @@ function showNodes(nodes) {
       plain(node.sql),
       plain(node.zone),
       {
-        value: fault || (node.phase === "active" ? "up" : node.phase),
+        value: fault || (node.phase === "active" ? "up" : String(node.phase)),
         style: fault ? "bad" : "good",
       },
       plain(node.leader ? "leader" : node.voter ? "voter" : "follower"),
