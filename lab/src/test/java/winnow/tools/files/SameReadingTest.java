@@ -89,6 +89,7 @@ class SameReadingTest {
           id,note,amount~B1,K1,70.00~B2,K2,130.00~TOTAL,,200.00~ -> row of totals
           'id','amount'~'B1','4'~'Sum','4'~ -> row of totals
           id,note,amount~B1,K1,70.00~B2,K2,130.00~ENDE,2,200.00~ -> holds their sum
+          id,note,amount~B1,K1,70.00~B2,K1,130.00~Subtotal K1,,200.00~B3,K2,5.00~B4,K2,6.00~ -> holds their sum
           id,note,amount~HDR,20260302,~B1,K1,70~B2,K2,13~B3,K2,5~ -> line 2 could be
           id,amount~'B1','4'~'B2','9'~'END','13'~ -> a trailer
           id,amount~B1,70~B2,5~Closing balance,1075~ -> a trailer

@@ -1,6 +1,7 @@
 package winnow.door.doubt;
 
 import com.google.common.base.Suppliers;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -170,8 +171,7 @@ final class Suspect {
         && (isOdd(key) ? several : isWord(key) && others.rows() >= SeenColumn.MANY)) {
       return true;
     }
-    if (match.isAtLeast(Match.BEYOND_CHANCE)
-        || (several && match != Match.NONE && any(this::namesTotals))) {
+    if (match.isAtLeast(Match.BEYOND_CHANCE) || isNamedSum()) {
       return true;
     }
     // Among many small files, some end in an unusual sum by chance.
@@ -191,6 +191,7 @@ final class Suspect {
   /** A file has many such lines, so chance has many tries. */
   private boolean isDoubtfulInside(int key) {
     if (match == Match.CERTAIN
+        || isNamedSum()
         || (match.isAtLeast(Match.RARE) && (isOdd(key) || gaps(key) > 0 || isWord(key)))) {
       return true;
     }
@@ -249,6 +250,18 @@ final class Suspect {
         && !values[key].has(SeenValue.SPACE)
         && !seen(key).hasOtherPrefix(values[key])
         && !any(column -> isGap(column) && seen(column).isFilled(RARE_SHARE));
+  }
+
+  /** Whether it has the sum of several rows and a word for that, as in {@code K1 Total}. */
+  private boolean isNamedSum() {
+    return others.rows() > 1
+        && match != Match.NONE
+        && any(
+            column ->
+                values[column].length() <= MAX_LABEL_BYTES
+                    && !repeats(column)
+                    && Arrays.stream(values[column].text().split(" "))
+                        .anyMatch(Doubts::namesTotals));
   }
 
   private boolean namesTotals(int column) {
