@@ -1,5 +1,7 @@
 package winnow.base.net;
 
+import winnow.base.net.OpenCalls.Call;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,13 +12,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.lang.reflect.Type;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -57,30 +55,40 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     void closed(Link link);
   }
 
-  private record Call(Type answerType, CompletableFuture<Object> answer, Future<?> timeout) {}
-
-  /** A call that is not encoded yet, and so takes no network memory. */
-  private record Held(long id, Supplier<ByteBuf> frame) {}
+  /**
+   * A call that as a rule is not encoded yet, and so takes no network memory.
+   *
+   * @param encoded its frame, if it was made for a socket that then did not take it
+   */
+  private record Held(long id, Supplier<ByteBuf> frame, @Nullable ByteBuf encoded) {
+    void drop() {
+      if (encoded != null) {
+        encoded.release();
+      }
+    }
+  }
 
   private final Channel channel;
   private final String address;
   private final Frame ping;
   private final Queues queues;
   private final Watcher watcher;
-  private final Map<Long, Call> calls = new HashMap<>();
+  private final OpenCalls calls;
+
+  /** Is held until the connection is made, and for each held call until all of it is written. */
+  private final Outlet outlet;
 
   /** Frames that wait for the connection, or for the end of one that goes in slices. */
   private final List<ByteBuf> early = new ArrayList<>();
 
   private final Queue<Held> held = new ArrayDeque<>();
   private final AtomicInteger idleTicks = new AtomicInteger();
-  private volatile boolean waiting;
+  private volatile boolean owesAnswer;
   private @Nullable ByteBuf sliced;
   private long earlyBytes;
   private boolean connected;
   private boolean closed;
   private boolean retired;
-  private boolean owesAnswer;
   private int silentTicks;
 
   private boolean givenUp;
@@ -96,6 +104,9 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     this.ping = ping;
     this.queues = queues;
     this.watcher = watcher;
+    this.calls = new OpenCalls(channel.eventLoop(), this::expire);
+    this.outlet = new Outlet(channel);
+    outlet.hold();
   }
 
   void begin(ChannelFuture connecting) {
@@ -106,6 +117,8 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
           if (connected) {
             sendEarly();
             release();
+            // Behind the lane's mark, which waits for the first flush.
+            outlet.write(Unpooled.EMPTY_BUFFER).addListener(_ -> outlet.letGo());
           } else {
             channel.close();
           }
@@ -118,11 +131,13 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     List<ByteBuf> frames = List.copyOf(early);
     early.clear();
     earlyBytes = 0;
-    frames.forEach(channel::writeAndFlush);
+    frames.forEach(outlet::write);
   }
 
   void send(ByteBuf frame) {
-    channel.eventLoop().execute(() -> write(frame));
+    if (!tryWrite(frame)) {
+      outlet.later(() -> write(frame));
+    }
   }
 
   void ping() {
@@ -130,17 +145,15 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   }
 
   CompletableFuture<Object> call(long id, ByteBuf frame, Type answerType, long timeoutMillis) {
-    CompletableFuture<Object> answer = new CompletableFuture<>();
-    channel
-        .eventLoop()
-        .execute(
-            () -> {
-              if (!write(frame)) {
-                answer.completeExceptionally(unavailable("cannot be reached"));
-                return;
-              }
-              await(id, answerType, answer, timeoutMillis);
-            });
+    CompletableFuture<Object> answer = calls.open(id, answerType, timeoutMillis);
+    if (!tryWrite(frame)) {
+      outlet.later(
+          () -> {
+            if (!write(frame)) {
+              fail(id, unavailable("cannot be reached"));
+            }
+          });
+    }
     return answer;
   }
 
@@ -150,28 +163,24 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
    */
   CompletableFuture<Object> callWhenRoom(
       long id, Supplier<ByteBuf> frame, Type answerType, long timeoutMillis) {
-    CompletableFuture<Object> answer = new CompletableFuture<>();
-    channel
-        .eventLoop()
-        .execute(
-            () -> {
-              if (closed) {
-                answer.completeExceptionally(unavailable("cannot be reached"));
-                return;
-              }
-              await(id, answerType, answer, timeoutMillis);
-              held.add(new Held(id, frame));
-              release();
-            });
+    ByteBuf encoded = outlet.isClear() ? frame.get() : null;
+    CompletableFuture<Object> answer = calls.open(id, answerType, timeoutMillis);
+    if (encoded == null || !outlet.tryWrite(encoded)) {
+      outlet.later(() -> hold(new Held(id, frame, encoded)));
+    }
+    idleTicks.set(0);
     return answer;
   }
 
-  private void await(
-      long id, Type answerType, CompletableFuture<Object> answer, long timeoutMillis) {
-    Future<?> timeout =
-        channel.eventLoop().schedule(() -> expire(id), timeoutMillis, TimeUnit.MILLISECONDS);
-    calls.put(id, new Call(answerType, answer, timeout));
-    waiting = true;
+  private void hold(Held call) {
+    if (closed) {
+      call.drop();
+      fail(call.id, unavailable("cannot be reached"));
+      return;
+    }
+    outlet.hold();
+    held.add(call);
+    release();
   }
 
   /** Sends held calls while the socket takes them. One whose caller has given up is dropped. */
@@ -187,30 +196,37 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
 
   private void sendHeld(Held next) {
     try {
-      if (calls.containsKey(next.id)) {
-        ByteBuf frame = next.frame.get();
-        if (frame.isDirect()) {
-          channel.writeAndFlush(frame);
-        } else {
+      if (calls.has(next.id)) {
+        ByteBuf frame = next.encoded == null ? next.frame.get() : next.encoded;
+        if (!frame.isDirect()) {
           sliced = frame;
+          return;
         }
+        outlet.write(frame);
+      } else {
+        next.drop();
       }
     } catch (WinnowException unsent) {
-      Objects.requireNonNull(take(next.id)).answer.completeExceptionally(unsent);
+      fail(next.id, unsent);
     }
+    outlet.letGo();
   }
 
   /** The socket would copy all of a frame to direct memory at once. */
   private void sendSlice(ByteBuf frame) {
     ByteBuf slice = frame.readRetainedSlice(Math.min(SLICE_BYTES, frame.readableBytes()));
-    if (!frame.isReadable()) {
+    boolean last = !frame.isReadable();
+    if (last) {
       sliced = null;
       frame.release();
     }
     // A slice that is lost would make nonsense of all that follows.
-    channel.writeAndFlush(slice).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    outlet.write(slice).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     if (sliced == null) {
       sendEarly();
+    }
+    if (last) {
+      outlet.letGo();
     }
   }
 
@@ -221,15 +237,20 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
 
   /** Says whether {@link #tick} has anything to do, so that an idle link wakes no thread. */
   boolean needsTick() {
+    boolean waiting = isWaiting();
     if (waiting) {
       idleTicks.set(0);
     }
     return waiting || idleTicks.incrementAndGet() >= IDLE_TICKS;
   }
 
+  private boolean isWaiting() {
+    return owesAnswer || !calls.isEmpty();
+  }
+
   void tick(Patience patience) {
     hasty = !patience.isLargeCluster() && !patience.isLate();
-    if (owesAnswer || !calls.isEmpty()) {
+    if (isWaiting()) {
       long silentMillis = ++silentTicks * TICK_MILLIS;
       if (!pinged && silentMillis >= patience.millis(PING_MILLIS)) {
         pinged = true;
@@ -243,8 +264,6 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
       }
     } else if (idleTicks.get() >= IDLE_TICKS) {
       channel.close();
-    } else {
-      waiting = false;
     }
   }
 
@@ -256,7 +275,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private void windDown(Patience patience) {
     retired = true;
     tick(patience);
-    if (!waiting) {
+    if (!isWaiting()) {
       channel.close();
     } else if (!closed) {
       retire(patience);
@@ -279,7 +298,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     if (frame.kind() != Frame.Kind.FAILURE) {
       watcher.heard();
     }
-    Call call = take(frame.call());
+    Call call = calls.take(frame.call());
     if (call == null) {
       return;
     }
@@ -288,9 +307,9 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
         throw ((Frame.Failure) Codec.read(in, Frame.Failure.class)).toException();
       }
       ClusterLevel.reached(frame.level());
-      call.answer.complete(Codec.read(in, call.answerType));
+      call.answer().complete(Codec.read(in, call.answerType()));
     } catch (WinnowException failure) {
-      call.answer.completeExceptionally(failure);
+      call.answer().completeExceptionally(failure);
     }
   }
 
@@ -300,16 +319,25 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     context.close();
   }
 
+  private boolean tryWrite(ByteBuf frame) {
+    if (!outlet.isClear()) {
+      return false;
+    }
+    // First, since the answer may be read before the write returns.
+    owesAnswer = true;
+    idleTicks.set(0);
+    return outlet.tryWrite(frame);
+  }
+
   private boolean write(ByteBuf frame) {
     if (closed || !queues.admits(earlyBytes + (connected ? channel.bytesBeforeWritable() : 0))) {
       frame.release();
       return false;
     }
     owesAnswer = true;
-    waiting = true;
     idleTicks.set(0);
     if (connected && sliced == null) {
-      channel.writeAndFlush(frame);
+      outlet.write(frame);
     } else {
       early.add(frame);
       earlyBytes += frame.readableBytes();
@@ -317,28 +345,25 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     return true;
   }
 
-  private void expire(long id) {
-    Call call = take(id);
-    if (call != null) {
-      if (silentTicks > 0 && hasty) {
-        watcher.silent();
-      }
-      call.answer.completeExceptionally(unavailable("did not answer in time"));
+  private void expire(Call call) {
+    if (silentTicks > 0 && hasty) {
+      watcher.silent();
     }
+    call.answer().completeExceptionally(unavailable("did not answer in time"));
   }
 
-  private @Nullable Call take(long id) {
-    Call call = calls.remove(id);
+  private void fail(long id, WinnowException failure) {
+    Call call = calls.take(id);
     if (call != null) {
-      call.timeout.cancel(false);
+      call.answer().completeExceptionally(failure);
     }
-    return call;
   }
 
   private void onClose() {
     closed = true;
     early.forEach(ByteBuf::release);
     early.clear();
+    held.forEach(Held::drop);
     held.clear();
     if (sliced != null) {
       sliced.release();
@@ -350,11 +375,8 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     } else if (!retired && idleTicks.get() < IDLE_TICKS) {
       watcher.broken();
     }
-    List<Call> lost = new ArrayList<>(calls.values());
-    calls.clear();
-    for (Call call : lost) {
-      call.timeout.cancel(false);
-      call.answer.completeExceptionally(unavailable("cannot be reached"));
+    for (Call call : calls.takeAll()) {
+      call.answer().completeExceptionally(unavailable("cannot be reached"));
     }
   }
 

@@ -95,6 +95,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Bootstrap dialer;
   private final Resolver resolver;
   private final Traffic traffic;
+  private final OpenCalls callsToSelf;
   private volatile Identity identity = new Identity(0, NOBODY, _ -> Optional.empty());
 
   /** Starts listening at HOST:PORT. */
@@ -112,6 +113,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     bulkThreads =
         new MultiThreadIoEventLoopGroup(
             count, new DefaultThreadFactory("bulk", true), NioIoHandler.newFactory());
+    callsToSelf =
+        new OpenCalls(
+            threads,
+            call ->
+                call.answer()
+                    .completeExceptionally(unavailable(identity.self, "did not answer in time")));
     traffic = new Traffic(meters);
     meters.gauge("winnow.link.connections", links, Map::size);
     SslContext dialingTls = credentials == null ? null : credentials.forDialingNodes();
@@ -248,16 +255,19 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private <R> CompletableFuture<R> callSelf(int self, Request<R> request, long timeoutMillis) {
-    CompletableFuture<R> answer = typed(handlers.deliver(self, request));
-    if (!answer.isDone()) {
-      var timeout =
-          threads.schedule(
-              () -> answer.completeExceptionally(unavailable(self, "did not answer in time")),
-              timeoutMillis,
-              TimeUnit.MILLISECONDS);
-      answer.whenComplete((_, _) -> timeout.cancel(false));
+    CompletableFuture<?> handled = handlers.deliver(self, request);
+    if (handled.isDone()) {
+      return typed(handled);
     }
-    return answer;
+    long id = calls.incrementAndGet();
+    CompletableFuture<Object> answer = callsToSelf.open(id, Object.class, timeoutMillis);
+    var _ =
+        handled.whenComplete(
+            (value, failure) -> {
+              callsToSelf.take(id);
+              var _ = failure == null ? answer.complete(value) : answer.completeExceptionally(failure);
+            });
+    return typed(answer);
   }
 
   @SuppressWarnings("unchecked") // The request's class fixes the answer's.
@@ -405,7 +415,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .addLast(new FlushConsolidationHandler(64, true))
             .addLast(new FrameReader(lane -> accepted ? intakeOf(lane) : unbounded, patience));
         if (accepted) {
-          channel.pipeline().addLast(new Accepted());
+          channel.pipeline().addLast(new Accepted(new Outlet(channel)));
         }
       }
     };
@@ -433,6 +443,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   /** The receiving end of another node's link. */
   private final class Accepted extends SimpleChannelInboundHandler<FrameReader.Arrival> {
+    private final Outlet outlet;
+
+    Accepted(Outlet outlet) {
+      this.outlet = outlet;
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, FrameReader.Arrival arrival) {
       Frame frame = arrival.frame();
@@ -447,7 +463,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         // The sender's own pings are stuck behind a frame that had to wait.
         if (frame.kind() == Frame.Kind.PING || arrival.room().waited()) {
           Frame pong = new Frame(Frame.Kind.PONG, 0, 0, frame.cluster(), frame.to(), frame.from());
-          context.writeAndFlush(traffic.sent(Link.class, pong.with(type, true)));
+          outlet.write(traffic.sent(Link.class, pong.with(type, true)));
         }
         if (frame.kind() != Frame.Kind.PING) {
           type = handlers.typeOf(frame.tag());
@@ -507,7 +523,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                     .reply(Frame.Kind.FAILURE)
                     .with(Frame.Failure.class, Frame.Failure.of(failure));
               })
-          .thenAccept(frame -> channel.writeAndFlush(traffic.sent(type, frame)));
+          .thenAccept(frame -> outlet.send(traffic.sent(type, frame)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package winnow.door.session.socket;
 
+import winnow.base.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
 import io.netty.channel.Channel;
@@ -256,6 +257,13 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   /** Starts sending. Call {@link #awaitSent} first, so that only one write is ever queued. */
   public void send(Object message) {
+    if (message instanceof ByteBuf bytes && (lastWrite == null || lastWrite.isSuccess())) {
+      Sockets.writeNow(channel, bytes);
+      if (!bytes.isReadable()) {
+        bytes.release();
+        return;
+      }
+    }
     lastWrite = channel.writeAndFlush(message);
   }
 
