@@ -12,6 +12,15 @@ public interface Host {
   /** A new loop with its own thread. */
   Loop loop(String name);
 
+  /**
+   * A new loop whose tasks are short, and never wait, not even for the disk. While it is idle, a
+   * thread that gives it a task may {@link LightLoops run} that too. So it has no {@link
+   * #cpuMicros} of its own.
+   */
+  default Loop lightLoop(String name) {
+    return loop(name);
+  }
+
   /** Monotonic time, from an arbitrary start. */
   long nowMillis();
 

@@ -57,7 +57,16 @@ public final class Machine implements Host, AutoCloseable {
 
   @Override
   public Loop loop(String name) {
-    ThreadLoop loop = new ThreadLoop(name, onBrokenInvariant);
+    return add(new ThreadLoop(name, () -> false, onBrokenInvariant));
+  }
+
+  /** In a large cluster each loop keeps to its thread, whose {@link ThreadRanks rank} matters. */
+  @Override
+  public Loop lightLoop(String name) {
+    return add(new ThreadLoop(name, () -> !patience().isLargeCluster(), onBrokenInvariant));
+  }
+
+  private Loop add(ThreadLoop loop) {
     loops.add(loop);
     return loop;
   }

@@ -12,6 +12,11 @@ public record Rewired(Host host, Network network) implements Host {
   }
 
   @Override
+  public Loop lightLoop(String name) {
+    return host.lightLoop(name);
+  }
+
+  @Override
   public long nowMillis() {
     return host.nowMillis();
   }

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.HeapShare;
+import winnow.base.host.LightLoops;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.host.Patience;
@@ -113,6 +114,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     bulkThreads =
         new MultiThreadIoEventLoopGroup(
             count, new DefaultThreadFactory("bulk", true), NioIoHandler.newFactory());
+    threads.forEach(LightLoops::carryOn);
+    LightLoops.carryOn(control);
     callsToSelf =
         new OpenCalls(
             threads,
@@ -265,7 +268,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
         handled.whenComplete(
             (value, failure) -> {
               callsToSelf.take(id);
-              var _ = failure == null ? answer.complete(value) : answer.completeExceptionally(failure);
+              var _ =
+                  failure == null ? answer.complete(value) : answer.completeExceptionally(failure);
             });
     return typed(answer);
   }

@@ -68,7 +68,7 @@ public final class Writer implements Ingest {
   }
 
   public static Ingest start(Host host, Ledger ledger, Reports reports) {
-    Loop loop = host.loop("ingest");
+    Loop loop = host.lightLoop("ingest");
     Admission admission = new Admission(HeapShare.WRITES.of(host));
     AdmittedWrites admitted = new AdmittedWrites(admission, ledger.state());
     Limits limits = Limits.of(host.settings(), DiskRoom.of(host.disk(), host.settings()));

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
+import winnow.base.host.LightLoops;
 import winnow.base.host.Loop;
 import winnow.base.row.WinnowException;
 
@@ -93,7 +94,7 @@ final class Appender {
     try (SharedFile.Lease lease = group.lease) {
       lease.log().sync();
       Append.Stored stored = new Append.Stored(lease.log().rows());
-      group.answers.forEach(answer -> answer.complete(stored));
+      LightLoops.carry(() -> group.answers.forEach(answer -> answer.complete(stored)));
     } catch (WinnowException | UncheckedIOException failure) {
       WinnowException coded = noted(id, failure);
       group.answers.forEach(answer -> answer.completeExceptionally(coded));

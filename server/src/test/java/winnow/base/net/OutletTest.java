@@ -115,7 +115,11 @@ class OutletTest {
 
   private ByteBuf frame(int sender, int number, int length) {
     ByteBuf frame = channel.alloc().directBuffer();
-    return frame.writeInt(sender).writeInt(number).writeInt(length).writeBytes(body(number, length));
+    return frame
+        .writeInt(sender)
+        .writeInt(number)
+        .writeInt(length)
+        .writeBytes(body(number, length));
   }
 
   /** The next frame's sender and number. */

@@ -1,6 +1,5 @@
 package winnow.door.session.socket;
 
-import winnow.base.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
 import io.netty.channel.Channel;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.MemoryPool;
+import winnow.base.net.Sockets;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
