@@ -1,13 +1,11 @@
 package winnow.query.engine;
 
-import java.time.ZoneId;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
 import winnow.base.row.Kind;
@@ -15,7 +13,6 @@ import winnow.base.row.Type;
 import winnow.base.wire.ClusterLevel;
 import winnow.query.engine.kept.GroupPositions;
 import winnow.query.engine.kept.KeptAggregate;
-import winnow.query.engine.kept.KeptLayout;
 import winnow.query.engine.kept.ViewLayouts;
 import winnow.query.engine.kept.WantedGroups;
 import winnow.query.exec.Typing;
@@ -23,12 +20,12 @@ import winnow.query.exec.memory.Ticket;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
-import winnow.query.read.Pushdown;
 import winnow.rows.segment.Condition;
 
 /**
- * Has a plan read kept groups in place of the aggregates that make them. A view is expanded like
- * any other, and found again here by what it computes. So whatever is not kept is simply computed.
+ * Has a plan read projections in place of the aggregates that they {@link ProjectionMatch match}. A
+ * view is expanded like any other, and found again here by what it computes. So whatever is not
+ * kept is simply computed.
  */
 final class KeptPlans {
   private static final int MAX_PUSHED_LIMIT = 4096;
@@ -36,11 +33,39 @@ final class KeptPlans {
   /** A read of so few first keys needs no turn, as a look-up by key needs none. */
   private static final int FEW_KEYS = 16;
 
+  /** Fewer stored rows are added up in about the time that a scan takes to start. */
+  private static final long MANY_STORED_ROWS = 1 << 18;
+
+  /** A stored row is merged, hashed and perhaps sent, and by few nodes. */
+  private static final int ROWS_SCANNED_PER_STORED_ROW = 4;
+
+  /** Sizes are known only to keepers, so this goes by how many keys a read ranges over. */
+  private static final Comparator<Choice> CHEAPEST_FIRST =
+      Comparator.comparingDouble((Choice choice) -> choice.match.edgeLength())
+          .thenComparing(choice -> !isLookup(choice.groups))
+          .thenComparingInt(choice -> choice.match.layout().stored().keys().size())
+          .thenComparing(choice -> choice.match.regroups());
+
+  /**
+   * One way to an aggregate's groups.
+   *
+   * @param groups reads them, and does on the keepers what follows
+   */
+  private record Choice(
+      KeptAggregate asked, Plan.Scan scan, ProjectionMatch match, KeptRows.Asked groups) {
+    Choice then(Plan operator) {
+      return new Choice(asked, scan, match, groups.with(operator.mapChildren(_ -> groups.page())));
+    }
+  }
+
+  /** A read, and what the coordinator makes of its rows. */
+  private record Reading(Choice choice, UnaryOperator<Plan> here) {}
+
   private final Query query;
   private final boolean mayRun;
 
-  /** By the bound aggregates whose groups they give. */
-  private final Map<Plan, KeptRows.Asked> found = new HashMap<>();
+  /** For each bound aggregate, those that have not yet failed, from the cheapest on. */
+  private final IdentityHashMap<Plan, List<Choice>> choices = new IdentityHashMap<>(4);
 
   private boolean mayMove;
 
@@ -59,13 +84,8 @@ final class KeptPlans {
       return bound;
     }
     KeptPlans plans = new KeptPlans(query, mayRun);
-    if (hasViews) {
-      plans.find(plan);
-    }
-    if (mayRun) {
-      plans.findLarge(bound);
-    }
-    if (plans.found.isEmpty()) {
+    plans.find(bound, mayRun);
+    if (plans.choices.isEmpty()) {
       return bound;
     }
     plans.mayMove =
@@ -76,58 +96,56 @@ final class KeptPlans {
     return plans.replace(bound);
   }
 
-  /** It looks before binding, which restates a condition on a key such as {@code time::date}. */
-  private void find(Plan plan) {
-    KeptAggregate wanted =
+  /** Top groups have a cache of their own, which needs far fewer than a large aggregate keeps. */
+  private void find(Plan plan, boolean triesLarge) {
+    KeptAggregate asked =
         plan instanceof Plan.Aggregate aggregate ? KeptAggregate.of(aggregate) : null;
-    if (wanted == null) {
-      plan.children().forEach(this::find);
+    if (asked != null && plan instanceof Plan.Aggregate aggregate) {
+      List<ViewLayouts.Entry> known = new ArrayList<>(query.shared().views().of(asked.table()));
+      ViewLayouts.Entry large = triesLarge ? query.shared().large().find(aggregate) : null;
+      if (large != null) {
+        known.add(large);
+      }
+      choose(aggregate, asked, known);
+    } else {
+      plan.children().forEach(input -> find(input, triesLarge && !(plan instanceof Plan.Limit)));
+    }
+  }
+
+  private void choose(
+      Plan.Aggregate aggregate, KeptAggregate asked, List<ViewLayouts.Entry> projections) {
+    // Groups are kept by floor. Once that is forgotten, only the table can tell what is answerable.
+    if (!query.state().catalog().floorOf(asked.table()).isWholeAt(query.watermark())
+        || asked.terms().stream().anyMatch(Expr.Literal.class::isInstance)) {
       return;
     }
-    for (ViewLayouts.Entry view :
-        query.shared().views().byTable().getOrDefault(wanted.table(), List.of())) {
-      consider(view, wanted, () -> query.execution().bind(plan));
-    }
-  }
-
-  /** Top groups have a cache of their own, which needs far fewer of them. */
-  private void findLarge(Plan bound) {
-    if (bound instanceof Plan.Aggregate aggregate && Plans.isPlainScan(aggregate.input())) {
-      ViewLayouts.Entry large =
-          found.containsKey(bound) ? null : query.shared().large().find(aggregate);
-      if (large != null) {
-        consider(large, large.layout().shown(), () -> bound);
+    Plan.Scan scan = scanOf(aggregate);
+    List<Choice> found = new ArrayList<>();
+    for (ViewLayouts.Entry projection : projections) {
+      ProjectionMatch match =
+          ProjectionMatch.of(projection.layout(), asked, scan.table(), query.context().zone());
+      if (match != null && isSteady(match.groups())) {
+        KeptRows.Asked groups =
+            new KeptRows.Asked(projection, match.onKeys(), wanted(match), match.groups());
+        if (isLookup(groups) || KeySearch.keysOf(scan) == null) {
+          found.add(new Choice(asked, scan, match, groups));
+        }
       }
-    } else if (!(bound instanceof Plan.Limit)) {
-      bound.children().forEach(this::findLarge);
+    }
+    if (!found.isEmpty()) {
+      found.sort(CHEAPEST_FIRST);
+      choices.put(aggregate, found);
     }
   }
 
-  private void consider(ViewLayouts.Entry view, KeptAggregate wanted, Supplier<Plan> aggregate) {
-    KeptLayout layout = view.layout();
-    Expr onKeys = layout.shown().narrowingTo(wanted);
-    // Groups are kept by floor. Once that is forgotten, only the table can tell what is answerable.
-    boolean hasFloor = query.state().catalog().floorOf(wanted.table()).isWholeAt(query.watermark());
-    if (onKeys != null && hasFloor && layout.holdsIn(ZoneId.of(query.zone()))) {
-      Plan bound = aggregate.get();
-      Expr condition = query.execution().foldIfSafe(onKeys);
-      Plan page = query.execution().bind(layout.groups(wanted, condition));
-      KeptRows.Asked asked =
-          new KeptRows.Asked(
-              view,
-              condition,
-              wanted(layout, Plans.scans(bound).findAny().orElseThrow(), condition),
-              page);
-      found.merge(bound, asked, (first, other) -> isLookup(other) ? other : first);
-    }
+  private static Plan.Scan scanOf(Plan plan) {
+    return plan instanceof Plan.Scan scan ? scan : scanOf(plan.children().getFirst());
   }
 
-  private static WantedGroups wanted(KeptLayout layout, Plan.Scan scan, Expr onKeys) {
-    List<Integer> keys = IntStream.range(0, layout.shown().keys().size()).boxed().toList();
-    Pushdown conditions = Pushdown.of(new Plan.Scan(scan.table(), scan.mode(), keys, onKeys));
-    GroupPositions positions = new GroupPositions(layout);
-    Column leading = KeySearch.fewestValues(conditions, positions.leadingKey());
-    for (Condition condition : conditions.conditions()) {
+  private static WantedGroups wanted(ProjectionMatch match) {
+    GroupPositions positions = new GroupPositions(match.layout());
+    Column leading = KeySearch.fewestValues(match.limits(), positions.leadingKey());
+    for (Condition condition : match.limits().conditions()) {
       if (condition instanceof Condition.Between(int key, long low, long high)
           && key == positions.timeKey()) {
         return positions.wanted(leading, low, high);
@@ -140,54 +158,90 @@ final class KeptPlans {
     return asked.wanted().leadingValues() > 0 && asked.wanted().leadingValues() <= FEW_KEYS;
   }
 
-  /** Whether the coordinator adds up many kept groups, which a scan would share among nodes. */
-  static boolean regroupsMany(Query query) {
-    return query.inputs().stream()
-        .anyMatch(input -> input instanceof KeptRows rows && regroupsMany(rows.asked()));
-  }
-
-  private static boolean regroupsMany(KeptRows.Asked asked) {
-    KeptLayout layout = asked.view().layout();
-    return layout.needsRegrouping() && !layout.shown().keys().isEmpty() && !isLookup(asked);
-  }
-
   private Plan replace(Plan plan) {
-    KeptRows.Asked states = found.get(plan);
-    Plan replaced =
-        switch (plan) {
-          case Plan.Aggregate aggregate
-              when states != null && states.view().layout().needsRegrouping() ->
-              read(
-                  states,
-                  page -> aggregate.as(Plan.Phase.MERGE, page),
-                  rows -> aggregate.as(Plan.Phase.FINAL, rows));
-          case Plan.Aggregate aggregate when !found.containsKey(plan) && isSteady(plan) ->
-              read(
-                  byPage(aggregate.input()),
-                  page -> aggregate.as(Plan.Phase.PARTIAL, page),
-                  rows -> aggregate.as(Plan.Phase.FINAL, rows));
-          case Plan.Limit(Plan.Sort sort, Expr.Literal(Datum.Word(long count), _), var offset)
-              when offset == null && count <= MAX_PUSHED_LIMIT && count >= 0 && isSteady(sort) -> {
-            UnaryOperator<Plan> top =
-                rows -> plan.mapChildren(_ -> new Plan.Sort(rows, sort.keys()));
-            yield read(byPage(sort.input()), top, top);
-          }
-          default -> read(byPage(plan), page -> page, rows -> rows);
-        };
-    return replaced != null ? replaced : plan.mapChildren(this::replace);
+    for (Reading reading; (reading = readingFor(plan)) != null; ) {
+      Choice choice = reading.choice;
+      Plan.Input rows = open(choice);
+      if (rows != null) {
+        return reading.here.apply(rows);
+      }
+      for (List<Choice> left : choices.values()) {
+        left.removeIf(other -> other.groups.view().id() == choice.groups.view().id());
+      }
+    }
+    return plan.mapChildren(this::replace);
+  }
+
+  private @Nullable Choice cheapest(Plan plan) {
+    List<Choice> left = choices.get(plan);
+    return left == null || left.isEmpty() ? null : left.getFirst();
+  }
+
+  private @Nullable Reading readingFor(Plan plan) {
+    Choice whole = byPage(plan);
+    if (whole != null) {
+      return new Reading(whole, rows -> rows);
+    }
+    return switch (plan) {
+      case Plan.Aggregate aggregate -> readingOfStates(aggregate);
+      case Plan.Limit limit when limit.input() instanceof Plan.Sort sort ->
+          readingOfTop(limit, sort);
+      default -> null;
+    };
+  }
+
+  private @Nullable Reading readingOfStates(Plan.Aggregate aggregate) {
+    Choice own = cheapest(aggregate);
+    if (own != null) {
+      return new Reading(
+          own.then(aggregate.as(Plan.Phase.MERGE, aggregate.input())),
+          rows -> aggregate.as(Plan.Phase.FINAL, withEdges(own, rows)));
+    }
+    Choice below = byPage(aggregate.input());
+    return below == null || !isSteady(aggregate)
+        ? null
+        : new Reading(
+            below.then(aggregate.as(Plan.Phase.PARTIAL, aggregate.input())),
+            rows -> aggregate.as(Plan.Phase.FINAL, rows));
+  }
+
+  private @Nullable Reading readingOfTop(Plan.Limit limit, Plan.Sort sort) {
+    Choice below = byPage(sort.input());
+    long most = rowsNeeded(limit);
+    return below == null || most > MAX_PUSHED_LIMIT || !isSteady(sort)
+        ? null
+        : new Reading(
+            below.then(sort).then(new Plan.Limit(sort, Expr.Literal.of(most, Type.INT8), null)),
+            rows -> limit.mapChildren(_ -> new Plan.Sort(rows, sort.keys())));
+  }
+
+  private static long rowsNeeded(Plan.Limit limit) {
+    return pushed(limit.count()) + (limit.offset() == null ? 0 : pushed(limit.offset()));
+  }
+
+  /** Too many to be pushed, unless it is a small constant. */
+  private static long pushed(@Nullable Expr rows) {
+    return rows instanceof Expr.Literal(Datum.Word(long count), _) && count >= 0
+        ? Math.min(count, MAX_PUSHED_LIMIT + 1)
+        : MAX_PUSHED_LIMIT + 1;
+  }
+
+  private Plan withEdges(Choice choice, Plan states) {
+    List<Plan> all = new ArrayList<>(List.of(states));
+    for (KeptAggregate edge : choice.match.edges()) {
+      all.add(query.execution().bind(edge.over(choice.scan.table())));
+    }
+    return all.size() == 1 ? states : new Plan.Union(all);
   }
 
   /** The read that gives a plan's rows, if each page of kept groups gives its own part of them. */
-  private KeptRows.@Nullable Asked byPage(Plan plan) {
-    if (plan instanceof Plan.Aggregate) {
-      KeptRows.Asked asked = found.get(plan);
-      return asked == null || asked.view().layout().needsRegrouping() ? null : asked;
+  private @Nullable Choice byPage(Plan plan) {
+    if (plan instanceof Plan.Filter || plan instanceof Plan.Project) {
+      Choice below = byPage(plan.children().getFirst());
+      return below == null || !isSteady(plan) ? null : below.then(plan);
     }
-    KeptRows.Asked below =
-        (plan instanceof Plan.Filter || plan instanceof Plan.Project) && isSteady(plan)
-            ? byPage(plan.children().getFirst())
-            : null;
-    return below == null ? null : below.with(plan.mapChildren(_ -> below.page()));
+    Choice choice = cheapest(plan);
+    return choice == null || choice.match.regroups() ? null : choice;
   }
 
   /** A page is held whole, so its keeper computes no text, which could be of any length. */
@@ -201,22 +255,29 @@ final class KeptPlans {
                         && !(expr instanceof Expr.Ref)));
   }
 
-  /** Null if no keeper has the groups, which are then not asked for again. */
-  private @Nullable Plan read(
-      KeptRows.@Nullable Asked groups, UnaryOperator<Plan> onKeeper, UnaryOperator<Plan> here) {
-    if (groups == null) {
-      return null;
-    }
-    KeptRows.Asked asked = groups.with(onKeeper.apply(groups.page()));
-    if (mayRun && !isLookup(asked)) {
+  /** Null if no keeper has the groups, or if they turn out too many to be worth reading. */
+  private Plan.@Nullable Input open(Choice choice) {
+    if (mayRun && !isLookup(choice.groups)) {
       query.ticket().need(Ticket.Size.QUICK);
     }
-    KeptRows rows = new KeptRows(query, asked);
-    Plan.Input input = query.input(asked.page().types(), rows);
+    KeptRows rows = new KeptRows(query, choice.groups);
+    Plan.Input input = query.input(choice.groups.page().types(), rows);
     if (mayRun && !rows.open(mayMove)) {
-      found.values().removeIf(other -> other.view() == asked.view());
+      return null;
+    } else if (mayRun && isScanCheaper(choice, rows.storedRows())) {
+      rows.passOver();
       return null;
     }
-    return here.apply(input);
+    if (choice.match.regroups() && !choice.asked.keys().isEmpty() && !isLookup(choice.groups)) {
+      query.noteRegrouping();
+    }
+    return input;
+  }
+
+  private boolean isScanCheaper(Choice choice, long storedRows) {
+    return storedRows > MANY_STORED_ROWS
+        && choice.match.regroups()
+        && !choice.asked.keys().containsAll(choice.match.shownKeys())
+        && query.plan(0, choice.scan).rows() < ROWS_SCANNED_PER_STORED_ROW * storedRows;
   }
 }

@@ -15,9 +15,11 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.View;
 import winnow.cluster.overlay.Routes;
 import winnow.query.engine.kept.GroupKeepers;
 import winnow.query.engine.kept.GroupMessages;
@@ -43,6 +45,7 @@ final class KeptRows implements Batches {
   private static final long LEDGER_WAIT_MILLIS = 2000;
   private static final int MAX_PAGES_AHEAD = 8;
   private static final long PAGE_BYTES = 2 << 20;
+  private static final long STORED_ROWS_PER_PAGE = 12_000;
   private static final int MAX_REOPENINGS = 2;
 
   /**
@@ -71,6 +74,7 @@ final class KeptRows implements Batches {
   private int reopenings;
   private boolean taken;
   private boolean missed;
+  private boolean passedOver;
 
   /** All groups before this position are in {@link #rows}, or were. */
   private long reached;
@@ -105,14 +109,38 @@ final class KeptRows implements Batches {
     return asked;
   }
 
+  /** About how many stored rows are left to read, once it is open. */
+  long storedRows() {
+    return read == null ? 0 : read.pageEnds().length * STORED_ROWS_PER_PAGE;
+  }
+
+  /** Ends a read that is not worth going on with. */
+  void passOver() {
+    passedOver = true;
+    close();
+  }
+
   /** For EXPLAIN. */
   String source() {
-    if (missed) {
+    if (passedOver) {
+      return "computed from the table, which is cheaper than adding up the groups";
+    } else if (missed) {
       return "computed from the table, since no node keeps the groups at this watermark";
     }
     return "kept groups"
         + (keeper == Network.NOBODY ? "" : " on node " + keeper)
-        + (KeptPlans.isLookup(asked) ? ", by their first key" : "");
+        + (KeptPlans.isLookup(asked) ? ", by their first key" : "")
+        + ", from "
+        + name();
+  }
+
+  /** A view that the user may not see goes unnamed. */
+  private String name() {
+    long id = asked.view.id();
+    View view = query.context().shown().apply(query.state().catalog()).views().get(id);
+    return view != null
+        ? "materialized view " + Identifiers.quote(view.name())
+        : asked.view.isLearnt() ? "learnt projection " + -id : "a projection";
   }
 
   /**

@@ -50,6 +50,7 @@ final class Query {
   private final UnreadRows unread;
   private ViewBounds viewBounds = ViewBounds.NONE;
   private boolean analyzed;
+  private boolean regroupsMany;
 
   /** The read whose batches are the result, if no operator holds or multiplies them on the way. */
   private @Nullable RemoteRows resultScan;
@@ -125,6 +126,15 @@ final class Query {
 
   ViewBounds viewBounds() {
     return viewBounds;
+  }
+
+  void noteRegrouping() {
+    regroupsMany = true;
+  }
+
+  /** Whether the coordinator adds up many kept groups, which a scan would share among nodes. */
+  boolean regroupsMany() {
+    return regroupsMany;
   }
 
   boolean usesCache() {

@@ -96,7 +96,7 @@ final class StatementRun implements Batches {
         fromTable =
             failure.state().equals(SqlState.OUT_OF_MEMORY)
                 && compiled.mayStartOver()
-                && KeptPlans.regroupsMany(query);
+                && query.regroupsMany();
         if (fromTable) {
           continue;
         }

@@ -30,6 +30,10 @@ public record AggregateCall(
         state);
   }
 
+  public AggregateCall withoutFilter() {
+    return new AggregateCall(function, arguments, distinct, Expr.Literal.TRUE, order, type, state);
+  }
+
   /** The same, over only those of its rows that also pass this condition. */
   public AggregateCall onlyFor(Expr condition) {
     Expr both = filter.equals(Expr.Literal.TRUE) ? condition : Expr.onlyIf(condition, filter);

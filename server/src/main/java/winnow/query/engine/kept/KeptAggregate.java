@@ -67,41 +67,19 @@ public record KeptAggregate(
         : expr.mapOperands(KeptAggregate::bare);
   }
 
-  /** The condition on this one's keys that leaves the groups of another; null if none does. */
-  public @Nullable Expr narrowingTo(KeptAggregate asked) {
-    if (table != asked.table
-        || mode != asked.mode
-        || !asked.keys.containsAll(keys)
-        || !keys.containsAll(asked.keys)
-        || !calls.containsAll(asked.calls)
-        || !asked.terms.containsAll(terms)) {
-      return null;
-    }
-    List<Expr> added = asked.terms.stream().filter(term -> !terms.contains(term)).toList();
-    return added.stream().allMatch(term -> readsOnlyKeys(term, false) && !Typing.isVolatile(term))
-        ? Expr.and(Expr.map(added, this::overKeys))
-        : null;
-  }
-
-  /** A function could tell apart values that share a group, such as 1.0 and 1.00. */
-  private boolean readsOnlyKeys(Expr expr, boolean compared) {
-    if (keys.contains(expr)) {
-      return compared || !expr.type().equalsMayDiffer();
-    }
-    return !(expr instanceof Expr.Ref)
-        && expr.operands().stream().allMatch(operand -> readsOnlyKeys(operand, compares(expr)));
-  }
-
-  private static boolean compares(Expr expr) {
+  static boolean compares(Expr expr) {
     return expr instanceof Expr.In
         || (expr instanceof Expr.Call call && COMPARISONS.contains(call.function()));
   }
 
-  private Expr overKeys(Expr expr) {
-    int key = keys.indexOf(expr);
-    return key >= 0 && !expr.columns().isEmpty()
-        ? new Expr.Ref(key, expr.type())
-        : expr.mapOperands(this::overKeys);
+  /** A copy with each of its expressions replaced. */
+  KeptAggregate map(UnaryOperator<Expr> change) {
+    return new KeptAggregate(
+        table,
+        mode,
+        Expr.and(Expr.map(terms, change)).conjuncts(),
+        Expr.map(keys, change),
+        calls.stream().map(call -> call.mapExprs(change)).toList());
   }
 
   /** Whether its groups could differ between time zones. */

@@ -20,8 +20,12 @@ import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Release;
 import winnow.query.exec.Typing;
 import winnow.query.exec.aggregate.CallParts;
+import winnow.query.exec.function.CallContext;
+import winnow.query.exec.function.Compiler;
+import winnow.query.exec.function.Constants;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.AggregateCall;
+import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.sql.rel.Rel;
@@ -41,6 +45,7 @@ public final class KeptLayout {
 
   private final KeptAggregate shown;
   private final KeptAggregate stored;
+  private final KeptAggregate bound;
   private final @Nullable String zone;
   private final List<Type> types;
   private final String digest;
@@ -70,6 +75,7 @@ public final class KeptLayout {
             shown.terms(),
             Rel.concat(shown.keys(), List.copyOf(keys)),
             List.copyOf(calls));
+    bound = stored.map(this::folded);
     types =
         Stream.of(
                 Stream.of(Type.INT8),
@@ -90,6 +96,10 @@ public final class KeptLayout {
             .hash()
             .toString()
             .substring(0, 32);
+  }
+
+  private Expr folded(Expr expr) {
+    return new Constants(new Compiler(new CallContext(Bindings.NONE, zone()))).fold(expr, true);
   }
 
   private void store(AggregateCall part, Set<Expr> keys, Set<AggregateCall> calls) {
@@ -147,6 +157,19 @@ public final class KeptLayout {
     return stored;
   }
 
+  /** What is stored, in the form that binding gives to a query's expressions. */
+  public KeptAggregate bound() {
+    return bound;
+  }
+
+  /** The state of a part of a bound call, over a row of stored keys and states; null if none is. */
+  public @Nullable Expr stateOf(AggregateCall part) {
+    // Taking a call apart puts a cast on its argument, even on a constant.
+    boolean ofConstant = part.arguments().stream().anyMatch(value -> value.columns().isEmpty());
+    int call = bound.calls().indexOf(ofConstant ? part.mapExprs(this::folded) : part);
+    return call < 0 ? null : new Expr.Ref(bound.keys().size() + call, part.type());
+  }
+
   /** Those of a stored row. */
   public List<Type> types() {
     return types;
@@ -163,38 +186,6 @@ public final class KeptLayout {
   /** Equal just for those that store the same of a table's rows from this floor on. */
   public String name(long floor) {
     return digest + "_" + floor;
-  }
-
-  /** Whether a group may have several stored rows, or none. */
-  public boolean needsRegrouping() {
-    return shown.keys().isEmpty() || stored.keys().size() > shown.keys().size();
-  }
-
-  /**
-   * Makes the asked groups of merged rows, which are its input: their states if it {@link
-   * #needsRegrouping}, and else their results.
-   */
-  public Plan groups(KeptAggregate asked, Expr onKeys) {
-    List<Expr> columns = Expr.refs(types);
-    Plan rows = new Plan.Input(0, types);
-
-    if (!onKeys.equals(Expr.Literal.TRUE)) {
-      rows = new Plan.Filter(rows, onKeys.substitute(key -> columns.get(1 + key)));
-    }
-    List<Expr> outputs = new ArrayList<>(Expr.map(asked.keys(), this::key));
-    for (AggregateCall call : asked.calls()) {
-      List<Expr> states = CallParts.of(call).stream().map(this::state).toList();
-      outputs.addAll(needsRegrouping() ? states : List.of(CallParts.result(call, states)));
-    }
-    return new Plan.Project(rows, outputs);
-  }
-
-  private Expr state(AggregateCall part) {
-    return isKey(part) ? key(valueOf(part)) : new Expr.Ref(column(part), part.type());
-  }
-
-  private Expr key(Expr key) {
-    return new Expr.Ref(1 + stored.keys().indexOf(key), key.type());
   }
 
   private int column(AggregateCall call) {

@@ -11,7 +11,7 @@ import winnow.query.plan.Expr;
 import winnow.query.plan.WindowCall;
 
 /** Which errors can come at all. Unlike for {@link Guards}, an overflow counts. */
-final class Failures {
+public final class Failures {
   /** The functions that have a result for all values, besides the comparisons. */
   private static final Set<String> TOTAL =
       Identifiers.words(
@@ -25,7 +25,7 @@ final class Failures {
 
   private Failures() {}
 
-  static boolean arePossible(Expr expr) {
+  public static boolean arePossible(Expr expr) {
     return !isTotal(expr) || expr.operands().stream().anyMatch(Failures::arePossible);
   }
 
