@@ -51,7 +51,7 @@ final class IndexContender implements Contender {
     if (!upkeep.isDone()) {
       return;
     }
-    if (System.nanoTime() - checkpointNanos > CHECKPOINT_NANOS) {
+    if (index.keepsReplacedRuns() || System.nanoTime() - checkpointNanos > CHECKPOINT_NANOS) {
       checkpointNanos = System.nanoTime();
       upkeep = CompletableFuture.runAsync(index::checkpoint, background);
     } else if (index.isUntidy()

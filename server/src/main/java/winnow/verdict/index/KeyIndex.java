@@ -23,8 +23,8 @@ import winnow.verdict.index.VersionSearch.Goal;
 /**
  * The exact index of the winners in one range of hashes, on disk and within a memory budget.
  *
- * <p>One thread at a time judges, one does the upkeep (tidying, scrubbing and checkpoints), and any
- * may read. The lock is fair, held for a few hundred keys at most and not while files are read, so
+ * <p>One thread at a time judges, one does the upkeep (tidying and scrubbing), one makes
+ * checkpoints, and any may read. The lock is fair, held for a few hundred keys at most and not while files are read, so
  * none waits long. After any failure, above all DATA_CORRUPTED, every call fails until the index is
  * opened again.
  */
@@ -379,6 +379,11 @@ public final class KeyIndex implements AutoCloseable {
     return judged > checkpointed;
   }
 
+  /** Whether merged runs take up disk until the next {@link #checkpoint}. It never waits. */
+  public boolean keepsReplacedRuns() {
+    return !runs.retired().isEmpty();
+  }
+
   /**
    * Sizes the filter and merges runs, as far as the keys since the last call pay for. Judging goes
    * on meanwhile.
@@ -399,15 +404,10 @@ public final class KeyIndex implements AutoCloseable {
           } else {
             upkeep.dropFilter();
           }
-          List<Run> replaced = upkeep.mergeRuns(now, keys());
-          merging = upkeep.isMerging();
-          if (!replaced.isEmpty()) {
+          if (upkeep.mergeRuns(now, keys())) {
             untidy = true;
           }
-          if (replaced.stream().anyMatch(Run::isSynced)) {
-            checkpoint();
-          }
-          replaced.forEach(run -> files.disk().delete(run.name()));
+          merging = upkeep.isMerging();
           if (rising.needsFilter()) {
             upkeep.favourSieves();
           }
@@ -421,8 +421,9 @@ public final class KeyIndex implements AutoCloseable {
     guard.unlocked(() -> upkeep.scrub(keys()));
   }
 
-  /** Makes everything judged so far survive a crash. */
+  /** Makes everything judged so far survive a crash. Judging and upkeep go on meanwhile. */
   public void checkpoint() {
+    List<Run> needless = runs.retired();
     List<Run> named = new ArrayList<>();
     Manifest[] made = new Manifest[1];
     // In turn, so that the maxima are those of the keys that it names.
@@ -436,10 +437,12 @@ public final class KeyIndex implements AutoCloseable {
           files.syncFolder();
           manifest.write(files.disk(), files.manifest());
           checkpointed = manifest.judged();
+          guard.always(() -> runs.forget(needless));
+          runs.delete(needless);
         });
   }
 
-  /** Closes the files, without a checkpoint. No upkeep may be running. */
+  /** Closes the files, without a checkpoint. No upkeep or checkpoint may be running. */
   @Override
   public void close() {
     guard.always(
@@ -456,6 +459,7 @@ public final class KeyIndex implements AutoCloseable {
     log.flush();
     Runs.Prefix kept = runs.worthKeeping();
     named.addAll(kept.runs());
+    named.forEach(Run::markNamed);
     int supersessionPages = supersessions.flush();
     return new Manifest(
         hash.seed(),

@@ -58,7 +58,10 @@ final class Merges implements AutoCloseable {
     long entries = Math.max(budget.leastMergeStep(), Math.max(0, keys - keysAtLastStep) * PACE);
     keysAtLastStep = keys;
     for (Merge merge : List.copyOf(underWay).reversed()) {
-      if (merge.output.advance(merge.young ? Long.MAX_VALUE : entries)) {
+      long step = merge.young ? Long.MAX_VALUE : entries;
+      // Only a run from before the index was opened is not added up yet.
+      boolean summed = merge.inputs.stream().allMatch(input -> input.addUp(step, budget.mergeBlocks()));
+      if (merge.output.advance(step) && summed) {
         Run merged = merge.output.finish();
         guard.always(() -> runs.replace(merge.inputs, merged, merge.young));
         end(merge);

@@ -1,6 +1,7 @@
 package winnow.verdict.index;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,10 @@ final class Run implements AutoCloseable {
   private final Blocks sieve;
   private final Blocks slots;
   private final SlotFormat format;
+  private volatile boolean named;
   private boolean synced;
   private boolean favoured;
+  private @Nullable Addition addition;
   private volatile @Nullable Long sum;
 
   Run(String name, Shape shape, DiskFile file, boolean synced) {
@@ -57,6 +60,7 @@ final class Run implements AutoCloseable {
     this.shape = shape;
     this.file = file;
     this.synced = synced;
+    this.named = synced;
     this.format = new SlotFormat(shape.slotsPerBlock, shape.homes, shape.pages);
     this.sieve = new Blocks(name, file, shape.salt, 0, shape.sieveBlocks);
     this.slots = new Blocks(name, file, shape.salt, shape.sieveBlocks, shape.blocks);
@@ -86,34 +90,24 @@ final class Run implements AutoCloseable {
     return shape.entries;
   }
 
-  /**
-   * Of the {@link Memtable#summand}s of its entries. The first call reads them all, and checks that
-   * the sieve hides none.
-   */
+  /** Of the {@link Memtable#summand}s of its entries. It reads all that {@link #addUp} has not. */
   long sum() {
-    Long known = sum;
-    if (known == null) {
-      known = readSum();
-      sum = known;
-    }
-    return known;
+    addUp(Long.MAX_VALUE, Blocks.BUFFERED);
+    return Objects.requireNonNull(sum);
   }
 
-  private long readSum() {
-    Entries entries = entries(0, RunEntry.FINGERPRINTS);
-    Blocks.Cursor sifting =
-        sieve.count() > 0 ? sieve.scan(0, sieve.count(), Blocks.BUFFERED) : null;
-    long[] chunk = new long[Entries.CHUNK];
-    long total = 0;
-    for (int count; (count = entries.next(chunk)) > 0; ) {
-      for (int i = 0; i < count; i++) {
-        total += Memtable.summand(chunk[i]);
-      }
-      if (sifting != null) {
-        checkSieve(sifting, chunk, count);
-      }
+  /**
+   * Reads about so many more entries for the {@link #sum}, and checks that the sieve hides none.
+   * Returns whether the sum is known. For one thread at a time.
+   */
+  boolean addUp(long entries, int bufferedBlocks) {
+    if (sum == null) {
+      Addition soFar = addition == null ? new Addition(bufferedBlocks) : addition;
+      boolean whole = soFar.advance(entries);
+      addition = whole ? null : soFar;
+      sum = whole ? soFar.total : null;
     }
-    return total;
+    return sum != null;
   }
 
   private void checkSieve(Blocks.Cursor sifting, long[] entries, int count) {
@@ -131,9 +125,13 @@ final class Run implements AutoCloseable {
     }
   }
 
-  /** Only a synced run can be named by a checkpoint. */
-  boolean isSynced() {
-    return synced;
+  /** Whether a checkpoint has named it, or is about to. */
+  boolean isNamed() {
+    return named;
+  }
+
+  void markNamed() {
+    named = true;
   }
 
   void sync() {
@@ -293,6 +291,37 @@ final class Run implements AutoCloseable {
           }
         }
       }
+    }
+  }
+
+  private final class Addition {
+    private final Entries entries;
+    private final Blocks.@Nullable Cursor sifting;
+    private final long[] chunk = new long[Entries.CHUNK];
+    long total;
+
+    Addition(int bufferedBlocks) {
+      entries = entries(0, RunEntry.FINGERPRINTS, bufferedBlocks);
+      sifting = sieve.count() > 0 ? sieve.scan(0, sieve.count(), bufferedBlocks) : null;
+    }
+
+    boolean advance(long wanted) {
+      for (long taken = 0; taken <= wanted; ) {
+        int count = entries.next(chunk);
+        if (count == 0) {
+          return true;
+        }
+        long added = 0;
+        for (int i = 0; i < count; i++) {
+          added += Memtable.summand(chunk[i]);
+        }
+        if (sifting != null) {
+          checkSieve(sifting, chunk, count);
+        }
+        total += added;
+        taken += count;
+      }
+      return false;
     }
   }
 

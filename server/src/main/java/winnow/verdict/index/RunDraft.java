@@ -1,7 +1,10 @@
 package winnow.verdict.index;
 
+import com.google.common.math.LongMath;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 
@@ -11,6 +14,9 @@ import winnow.base.host.DiskFile;
  */
 final class RunDraft implements AutoCloseable {
   private static final double LOAD = 0.9;
+
+  /** Reading so many entries back takes about as long as merging one. */
+  private static final int READ_PER_WRITTEN = 4;
 
   /**
    * What a run is made of.
@@ -30,6 +36,7 @@ final class RunDraft implements AutoCloseable {
   private final DiskFile file;
   private final Blocks.Output output;
   private Attempt attempt;
+  private @Nullable Run written;
   private boolean finished;
 
   /**
@@ -56,8 +63,18 @@ final class RunDraft implements AutoCloseable {
     attempt = new Attempt(SlotFormat.narrowest(homes, content.pages));
   }
 
-  /** Writes more than this many entries, or all that are left. Returns whether all are in. */
+  /**
+   * Writes more than this many entries, or once all are in, reads several times as many back.
+   * Returns whether {@link #finish} has nothing left to write or read.
+   */
   boolean advance(long wanted) {
+    if (written == null && write(wanted)) {
+      written = seal();
+    }
+    return written != null && written.addUp(LongMath.saturatedMultiply(wanted, READ_PER_WRITTEN), bufferedBlocks);
+  }
+
+  private boolean write(long wanted) {
     for (long taken = 0; taken <= wanted; ) {
       int count = attempt.entries.next(attempt.chunk);
       if (count == 0) {
@@ -79,18 +96,22 @@ final class RunDraft implements AutoCloseable {
   /** Writes what is left, and reads it all back. The run takes over the file. */
   Run finish() {
     advance(Long.MAX_VALUE);
+    Run run = Objects.requireNonNull(written);
+    if (run.sum() != content.sum.getAsLong()) {
+      throw Damage.inMemory("draft of a run");
+    }
+    finished = true;
+    return run;
+  }
+
+  private Run seal() {
     int perBlock = attempt.format.perBlock;
     long blocks = Math.ceilDiv(Math.max(homes, attempt.free), perBlock);
     attempt.sieve.finish(sieveBlocks);
     attempt.slots.finish(blocks);
     Run.Shape shape =
         new Run.Shape(id, salt, content.count, homes, blocks, sieveBlocks, perBlock, content.pages);
-    Run run = new Run(name, shape, file, false);
-    if (run.sum() != content.sum.getAsLong()) {
-      throw Damage.inMemory("draft of a run");
-    }
-    finished = true;
-    return run;
+    return new Run(name, shape, file, false);
   }
 
   /** An unfinished file stays until its index is next opened. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import winnow.base.host.DiskRoom;
 
 /**
@@ -23,6 +24,7 @@ final class Runs implements AutoCloseable {
   private final IndexFiles files;
   private final long salt;
   private List<Run> runs = List.of();
+  private volatile List<Run> retired = List.of();
   private final Filter filter = new Filter();
   private int nextId;
   private int lastPage;
@@ -167,6 +169,26 @@ final class Runs implements AutoCloseable {
     splice(first, inputs.size(), merged);
   }
 
+  /** Replaced runs that the last checkpoint, or one under way, may name. Needs no lock. */
+  List<Run> retired() {
+    return retired;
+  }
+
+  void retire(List<Run> replaced) {
+    retired = Stream.concat(retired.stream(), replaced.stream()).toList();
+  }
+
+  /** A checkpoint that began after these were retired is durable. */
+  void forget(List<Run> needless) {
+    retired = retired.stream().filter(run -> !needless.contains(run)).toList();
+  }
+
+  /** Closes and deletes runs that nothing lists or reads. Needs no lock. */
+  void delete(List<Run> needless) {
+    needless.forEach(Run::close);
+    needless.forEach(run -> files.disk().delete(run.name()));
+  }
+
   /**
    * Completes a part of the filter that has the first {@code included} runs, and starts to use it.
    */
@@ -184,6 +206,7 @@ final class Runs implements AutoCloseable {
   public void close() {
     filter.clear();
     runs.forEach(Run::close);
+    retired.forEach(Run::close);
   }
 
   private void splice(int first, int count, Run replacement) {

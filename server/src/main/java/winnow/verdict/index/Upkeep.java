@@ -65,8 +65,8 @@ final class Upkeep implements AutoCloseable {
     return merges.areUnderWay();
   }
 
-  /** Takes a step in each merge. Returns the runs that were replaced, closed but still on disk. */
-  List<Run> mergeRuns(Budget budget, long keys) {
+  /** Takes a step in each merge. Returns whether any has ended. */
+  boolean mergeRuns(Budget budget, long keys) {
     List<Run> replaced = new ArrayList<>();
     merges.step(
         budget,
@@ -75,10 +75,11 @@ final class Upkeep implements AutoCloseable {
           // A search that began before this may still be reading them.
           judging.inTurn(() -> {});
           lookups.forEach(search -> search.inTurn(() -> {}));
-          inputs.forEach(Run::close);
           replaced.addAll(inputs);
+          guard.always(() -> runs.retire(inputs.stream().filter(Run::isNamed).toList()));
+          runs.delete(inputs.stream().filter(run -> !run.isNamed()).toList());
         });
-    return replaced;
+    return !replaced.isEmpty();
   }
 
   /** Checks the next share of the runs and of the log: all of a small index, 0.1% of a large. */

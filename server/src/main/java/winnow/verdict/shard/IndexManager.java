@@ -22,8 +22,11 @@ final class IndexManager {
   private static final Logger LOG = LoggerFactory.getLogger(IndexManager.class);
   private static final long REOPEN_MILLIS = 1000;
 
-  /** The threads that do a shard's work on disk. */
-  record Workers(Loop judging, Loop upkeep) {}
+  /**
+   * The threads that do a shard's work on disk. A checkpoint can wait long for the disk, and
+   * judging gets dearer while the filter does not grow and runs are not merged.
+   */
+  record Workers(Loop judging, Loop upkeep, Loop checkpoints) {}
 
   private final ShardContext context;
   private final IndexFiles files;
@@ -38,6 +41,7 @@ final class IndexManager {
   private Budget budget = new Budget(0);
   private boolean working;
   private boolean inUpkeep;
+  private boolean inCheckpoint;
   private boolean doomed;
   private boolean discarded;
   private boolean diskFailed;
@@ -125,21 +129,37 @@ final class IndexManager {
       stop(failure);
       open = null;
     }
-    if (inUpkeep) {
-      return;
-    }
     if (open != null) {
+      checkpointIfDue(open);
       maintain(open);
-    } else if (!working && context.now() >= openAfterMillis && !isGone()) {
+    } else if (!working
+        && !inUpkeep
+        && !inCheckpoint
+        && context.now() >= openAfterMillis
+        && !isGone()) {
       reopen();
     }
   }
 
+  private void checkpointIfDue(KeyIndex open) {
+    boolean timely = context.now() - checkpointMillis >= context.tuning().checkpointMillis();
+    if (!inCheckpoint && (open.keepsReplacedRuns() || (timely && open.isAheadOfCheckpoint()))) {
+      inCheckpoint = true;
+      run(
+          workers.checkpoints,
+          open::checkpoint,
+          _ -> {
+            inCheckpoint = false;
+            checkpointMillis = context.now();
+          });
+    }
+  }
+
   private void maintain(KeyIndex open) {
-    if (open.isAheadOfCheckpoint()
-        && context.now() - checkpointMillis >= context.tuning().checkpointMillis()) {
-      upkeep(open::checkpoint, () -> checkpointMillis = context.now());
-    } else if (open.isUntidy()
+    if (inUpkeep) {
+      return;
+    }
+    if (open.isUntidy()
         || (open.isMerging() && context.now() - tidyMillis >= KeyIndex.MERGE_STEP_MILLIS)) {
       upkeep(open::tidy, () -> tidyMillis = context.now());
     } else if (context.now() - scrubMillis >= context.tuning().scrubMillis()) {

@@ -460,7 +460,9 @@ final class Shards {
       int number = workers.size();
       idlest =
           new IndexManager.Workers(
-              context.host().loop("judge-" + number), context.host().loop("index-" + number));
+              context.host().loop("judge-" + number),
+              context.host().loop("index-" + number),
+              context.host().loop("index-checkpoint-" + number));
       workers.add(idlest);
     }
     return idlest;

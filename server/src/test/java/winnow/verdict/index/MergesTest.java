@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -181,6 +185,54 @@ class MergesTest {
     }
   }
 
+  @Test
+  void mergesGoOnWhileACheckpointWaitsForTheDiskAndLeaveItsRunsToIt() throws Exception {
+    Disk real = new LocalDisk(folder);
+    CountDownLatch waits = new CountDownLatch(1);
+    CountDownLatch mayGoOn = new CountDownLatch(1);
+    InvocationHandler slowSync =
+        (_, method, arguments) -> {
+          if (method.getName().equals("syncFolder")) {
+            waits.countDown();
+            mayGoOn.await();
+          }
+          return method.invoke(real, arguments);
+        };
+    Disk slow =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, slowSync);
+    IndexFiles files = new IndexFiles(slow, "a");
+    long checkpointed;
+    try (KeyIndex index = KeyIndex.open(files, new KeyHash(42), 64, MEMORY, 1)) {
+      growUntilMerging(index);
+      checkpointed = index.judged();
+      var checkpoint = CompletableFuture.runAsync(index::checkpoint, Thread::startVirtualThread);
+      waits.await();
+      for (int piece = 0; piece < PIECES; piece++) {
+        grow(index);
+        index.tidy();
+      }
+      assertThat(index.keepsReplacedRuns()).isTrue();
+      assertThat(real.list("keys")).hasSizeLessThan(30);
+      mayGoOn.countDown();
+      checkpoint.get();
+      assertThat(index.keepsReplacedRuns()).isTrue();
+    }
+    try (KeyIndex index = KeyIndex.open(files, new KeyHash(42), 64, MEMORY, 1)) {
+      assertThat(index.judged()).isEqualTo(checkpointed);
+      assertHasEveryKey(index);
+      while (!index.keepsReplacedRuns()) {
+        grow(index);
+        index.tidy();
+      }
+      int withReplaced = real.list("keys").size();
+      index.checkpoint();
+      assertThat(index.keepsReplacedRuns()).isFalse();
+      assertThat(real.list("keys")).hasSizeLessThan(withReplaced);
+    }
+  }
+
   /** Release 0.2.0 wrote these files from the same keys, 1,400 of them. */
   @Test
   void runsOfTheFirstFormatAreSearchedAndMergedWithNewOnes() throws Exception {
@@ -202,6 +254,7 @@ class MergesTest {
         grow(index);
         index.tidy();
       }
+      index.checkpoint();
       assertThat(disk.list("keys")).doesNotContainAnyElementsOf(oldRuns);
       assertHasEveryKey(index);
     }
