@@ -238,11 +238,15 @@ final class Filter {
     }
   }
 
-  /** The shorter this loop is, the more of its cache misses overlap. */
+  /**
+   * The shorter this loop is, the more of its cache misses overlap. An array is not aligned to
+   * cache lines, so a block can lie in two.
+   */
   private void touch(int count) {
     long read = 0;
     for (int i = 0; i < count; i++) {
-      read += partOf(fingerprints[i]).words.get(blocks[i]);
+      LongBuffer words = partOf(fingerprints[i]).words;
+      read += words.get(blocks[i]) + words.get(blocks[i] + BLOCK_WORDS - 1);
     }
     touched = read;
   }
