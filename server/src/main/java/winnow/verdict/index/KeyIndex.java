@@ -24,9 +24,9 @@ import winnow.verdict.index.VersionSearch.Goal;
  * The exact index of the winners in one range of hashes, on disk and within a memory budget.
  *
  * <p>One thread at a time judges, one does the upkeep (tidying and scrubbing), one makes
- * checkpoints, and any may read. The lock is fair, held for a few hundred keys at most and not while files are read, so
- * none waits long. After any failure, above all DATA_CORRUPTED, every call fails until the index is
- * opened again.
+ * checkpoints, and any may read. The lock is fair, held for a few hundred keys at most and not
+ * while files are read, so none waits long. After any failure, above all DATA_CORRUPTED, every call
+ * fails until the index is opened again.
  */
 public final class KeyIndex implements AutoCloseable {
   /** Look-ups of more keys than this wait for each other, but hold up no smaller one. */

@@ -60,7 +60,8 @@ final class Merges implements AutoCloseable {
     for (Merge merge : List.copyOf(underWay).reversed()) {
       long step = merge.young ? Long.MAX_VALUE : entries;
       // Only a run from before the index was opened is not added up yet.
-      boolean summed = merge.inputs.stream().allMatch(input -> input.addUp(step, budget.mergeBlocks()));
+      boolean summed =
+          merge.inputs.stream().allMatch(input -> input.addUp(step, budget.mergeBlocks()));
       if (merge.output.advance(step) && summed) {
         Run merged = merge.output.finish();
         guard.always(() -> runs.replace(merge.inputs, merged, merge.young));

@@ -71,7 +71,8 @@ final class RunDraft implements AutoCloseable {
     if (written == null && write(wanted)) {
       written = seal();
     }
-    return written != null && written.addUp(LongMath.saturatedMultiply(wanted, READ_PER_WRITTEN), bufferedBlocks);
+    return written != null
+        && written.addUp(LongMath.saturatedMultiply(wanted, READ_PER_WRITTEN), bufferedBlocks);
   }
 
   private boolean write(long wanted) {
