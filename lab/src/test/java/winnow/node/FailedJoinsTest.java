@@ -55,6 +55,7 @@ class FailedJoinsTest {
       cluster.start(4);
       await(db, "tolerance = 2 AND settled");
       assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(4);
+      assertThat(cluster.folder(3).resolve("drafts")).isDirectoryNotContaining("glob:**/probe");
     }
   }
 

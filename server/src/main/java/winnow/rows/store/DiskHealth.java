@@ -136,7 +136,9 @@ public final class DiskHealth {
   }
 
   private void probe() {
-    host.disk().replace(Draft.FOLDER + "/probe", new byte[PROBE_BYTES]);
+    String file = Draft.FOLDER + "/probe";
+    host.disk().replace(file, new byte[PROBE_BYTES]);
+    host.disk().delete(file);
   }
 
   private void measure() {
