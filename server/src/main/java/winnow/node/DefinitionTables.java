@@ -3,20 +3,16 @@ package winnow.node;
 import static winnow.query.sql.catalog.RelationOids.id;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import winnow.base.host.Network;
 import winnow.base.row.Field;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.View;
 import winnow.door.session.role.Access;
-import winnow.query.engine.kept.GroupKeepers;
-import winnow.query.engine.kept.GroupMessages;
 import winnow.query.sql.Schemas;
 import winnow.query.sql.ViewText;
 import winnow.query.sql.catalog.SystemTable;
@@ -32,8 +28,6 @@ final class DefinitionTables {
   record ShownView(View view, String definition) {}
 
   private record ViewRead(View view, String relation) {}
-
-  private record NamedCopy(String name, GroupMessages.ViewCopy copy) {}
 
   private DefinitionTables() {}
 
@@ -59,26 +53,6 @@ final class DefinitionTables {
             .time("at", line -> line.millis() * 1000)
             .text("role", ChangeLog.Line::role)
             .text("statement", ChangeLog.Line::statement));
-  }
-
-  /** What the keepers of each materialized view have of it. */
-  static SystemTable viewCopies(Network network) {
-    return Listing.streaming(
-            "sys.materialized_views",
-            (state, _) ->
-                GroupKeepers.measure(network, state)
-                    .map(
-                        copy ->
-                            new NamedCopy(
-                                Objects.requireNonNull(state.catalog().views().get(copy.view()))
-                                    .name(),
-                                copy)))
-        .relation("name", NamedCopy::name)
-        .number("node", named -> named.copy.node())
-        .number("watermark", named -> named.copy.watermark())
-        .number("stored_rows", named -> named.copy.storedRows())
-        .number("bytes", named -> named.copy.bytes())
-        .text("error", named -> named.copy.error());
   }
 
   private static SystemTable privileges(

@@ -138,7 +138,7 @@ public final class Node {
             .text("map", status -> status.subscription().option("map", "")));
     system.add(Meters.table(host, health));
     system.addAll(DefinitionTables.all());
-    system.add(DefinitionTables.viewCopies(host.network()));
+    system.addAll(ProjectionTables.all(host.network(), ledger));
     system.addAll(CatalogTables.all());
     system.add(new StatActivity());
     Queries engine = Queries.start(host, ledger, data.store(), data.lookup(), system);

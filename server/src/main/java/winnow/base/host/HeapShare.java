@@ -32,9 +32,11 @@ public enum HeapShare {
   /** Plans of recent queries, and what they showed of the data. */
   PLAN_CACHE(1),
   /** Aggregates of frozen segments. */
-  AGGREGATE_CACHE(2),
+  AGGREGATE_CACHE(1.75),
   /** The indexes of the files of materialized views. */
   KEPT_GROUPS(0.5),
+  /** What the ledger's leader remembers of the aggregates that are asked for. */
+  LEARNING(0.25),
   /** The footers and column indexes of segments that stay open between their uses. */
   OPEN_SEGMENTS(2),
   /** Summaries of unfrozen extents. */

@@ -11,6 +11,7 @@ import org.pcollections.TreePMap;
  *
  * @param index of that entry, unless it was {@link #following quiet}: then of the last that was not
  * @param learnt by their ids
+ * @param viewSlices by their ids, for the materialized views that have more than one
  */
 public record LedgerState(
     long index,
@@ -22,7 +23,8 @@ public record LedgerState(
     Barriers barriers,
     Timeline timeline,
     Releases releases,
-    TreePMap<Long, LearntProjection> learnt) {
+    TreePMap<Long, LearntProjection> learnt,
+    TreePMap<Long, Integer> viewSlices) {
   public static final LedgerState EMPTY =
       new LedgerState(
           -1,
@@ -34,12 +36,23 @@ public record LedgerState(
           Barriers.NONE,
           Timeline.EMPTY,
           Releases.NONE,
+          TreePMap.empty(),
           TreePMap.empty());
 
   /** The state after an entry that changes nothing, such as a rejected command. */
   public LedgerState at(long entry) {
     return new LedgerState(
-        entry, cluster, catalog, extents, order, keyMap, barriers, timeline, releases, learnt);
+        entry,
+        cluster,
+        catalog,
+        extents,
+        order,
+        keyMap,
+        barriers,
+        timeline,
+        releases,
+        learnt,
+        viewSlices);
   }
 
   /**
@@ -75,7 +88,17 @@ public record LedgerState(
 
   public LedgerState with(Cluster changed) {
     return new LedgerState(
-        index, changed, catalog, extents, order, keyMap, barriers, timeline, releases, learnt);
+        index,
+        changed,
+        catalog,
+        extents,
+        order,
+        keyMap,
+        barriers,
+        timeline,
+        releases,
+        learnt,
+        viewSlices);
   }
 
   /** What was learnt of a table goes with it. */
@@ -87,41 +110,127 @@ public record LedgerState(
       }
     }
     return new LedgerState(
-        index, cluster, changed, extents, order, keyMap, barriers, timeline, releases, left);
+        index,
+        cluster,
+        changed,
+        extents,
+        order,
+        keyMap,
+        barriers,
+        timeline,
+        releases,
+        left,
+        viewSlices);
   }
 
   public LedgerState with(Extents changed) {
     return new LedgerState(
-        index, cluster, catalog, changed, order, keyMap, barriers, timeline, releases, learnt);
+        index,
+        cluster,
+        catalog,
+        changed,
+        order,
+        keyMap,
+        barriers,
+        timeline,
+        releases,
+        learnt,
+        viewSlices);
   }
 
   public LedgerState with(Order changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, changed, keyMap, barriers, timeline, releases, learnt);
+        index,
+        cluster,
+        catalog,
+        extents,
+        changed,
+        keyMap,
+        barriers,
+        timeline,
+        releases,
+        learnt,
+        viewSlices);
   }
 
   public LedgerState with(KeyMap changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, changed, barriers, timeline, releases, learnt);
+        index,
+        cluster,
+        catalog,
+        extents,
+        order,
+        changed,
+        barriers,
+        timeline,
+        releases,
+        learnt,
+        viewSlices);
   }
 
   public LedgerState with(Barriers changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, keyMap, changed, timeline, releases, learnt);
+        index,
+        cluster,
+        catalog,
+        extents,
+        order,
+        keyMap,
+        changed,
+        timeline,
+        releases,
+        learnt,
+        viewSlices);
   }
 
   public LedgerState with(Timeline changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, keyMap, barriers, changed, releases, learnt);
+        index,
+        cluster,
+        catalog,
+        extents,
+        order,
+        keyMap,
+        barriers,
+        changed,
+        releases,
+        learnt,
+        viewSlices);
   }
 
   public LedgerState with(Releases changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, keyMap, barriers, timeline, changed, learnt);
+        index,
+        cluster,
+        catalog,
+        extents,
+        order,
+        keyMap,
+        barriers,
+        timeline,
+        changed,
+        learnt,
+        viewSlices);
   }
 
   LedgerState withLearnt(TreePMap<Long, LearntProjection> changed) {
     return new LedgerState(
-        index, cluster, catalog, extents, order, keyMap, barriers, timeline, releases, changed);
+        index,
+        cluster,
+        catalog,
+        extents,
+        order,
+        keyMap,
+        barriers,
+        timeline,
+        releases,
+        changed,
+        viewSlices);
+  }
+
+  LedgerState withViewSlices(TreePMap<Long, Integer> changed) {
+    return new LedgerState(
+        index, cluster, catalog, extents, order, keyMap, barriers, timeline, releases, learnt,
+        changed);
   }
 }

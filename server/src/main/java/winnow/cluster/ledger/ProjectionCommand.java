@@ -1,27 +1,48 @@
 package winnow.cluster.ledger;
 
 import java.util.List;
+import org.pcollections.TreePMap;
 
 /**
- * Changes to the {@link LearntProjection learnt projections}. One that comes late or twice can cost
+ * Changes to what the cluster has decided about projections. One that comes late or twice can cost
  * only time, so none has a premise.
  */
 public sealed interface ProjectionCommand extends Command {
   /** Every node holds them all, so there are never more. */
   int MOST = 256;
 
-  /** Does nothing if the table is gone, the same is kept already, or there is no room for more. */
+  /**
+   * Does nothing if the table is gone, the same is kept in as many slices, or there is no room for
+   * more.
+   */
   record Learn(LearntProjection projection) implements ProjectionCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       boolean isNew =
           state.learnt().values().stream()
-              .noneMatch(other -> other.definition().equals(projection.definition()));
+              .noneMatch(
+                  other ->
+                      other.definition().equals(projection.definition())
+                          && other.slices() >= projection.slices());
       return isNew
               && state.catalog().table(projection.table()) != null
               && state.learnt().size() < MOST
           ? state.withLearnt(state.learnt().plus(state.index(), projection.withId(state.index())))
           : state;
+    }
+  }
+
+  /** Gives a materialized view more slices. What was noted of dropped views goes. */
+  record SliceView(long view, int slices) implements ProjectionCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      TreePMap<Long, Integer> all =
+          state.viewSlices().plus(view, Math.max(slices, state.viewSlices().getOrDefault(view, 1)));
+      return state.withViewSlices(
+          all.minusAll(
+              all.keySet().stream()
+                  .filter(id -> state.catalog().views().get(id) == null)
+                  .toList()));
     }
   }
 

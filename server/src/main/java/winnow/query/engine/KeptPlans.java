@@ -77,10 +77,7 @@ final class KeptPlans {
   /** Binds a planner's plan. Unless it may run parts of that, it takes all views to be made. */
   static Plan bind(Query query, Plan plan, boolean mayRun) {
     Plan bound = mayRun ? query.bound(plan) : query.execution().bind(plan);
-    boolean hasViews = !query.shared().views().byTable().isEmpty();
-    if ((!hasViews && query.shared().large().isEmpty())
-        || !query.usesCache()
-        || ClusterLevel.current() < WantedGroups.LEVEL) {
+    if (!query.usesCache() || ClusterLevel.current() < WantedGroups.LEVEL) {
       return bound;
     }
     KeptPlans plans = new KeptPlans(query, mayRun);
@@ -107,6 +104,9 @@ final class KeptPlans {
         known.add(large);
       }
       choose(aggregate, asked, known);
+      if (mayRun) {
+        Lessons.note(query, aggregate, asked, choices.containsKey(aggregate));
+      }
     } else {
       plan.children().forEach(input -> find(input, triesLarge && !(plan instanceof Plan.Limit)));
     }
@@ -270,6 +270,9 @@ final class KeptPlans {
     }
     if (choice.match.regroups() && !choice.asked.keys().isEmpty() && !isLookup(choice.groups)) {
       query.noteRegrouping();
+    }
+    if (mayRun) {
+      query.shared().learning().noteUse(choice.groups.view().id());
     }
     return input;
   }

@@ -31,6 +31,7 @@ import winnow.cluster.ledger.RunningReads;
 import winnow.cluster.time.Stamps;
 import winnow.door.session.Prepared;
 import winnow.query.engine.kept.ViewLayouts;
+import winnow.query.engine.learn.Learning;
 import winnow.query.exchange.Exchanges;
 import winnow.query.exec.PlanCaches;
 import winnow.query.exec.PlanWeight;
@@ -73,6 +74,7 @@ public final class Queries implements QueryEngine {
       Shuffling shuffling,
       AggregateCache aggregates,
       ViewLayouts views,
+      Learning learning,
       LargeAggregates large,
       MemoryPool firstPages,
       TopGroups.Hints hints,
@@ -156,6 +158,7 @@ public final class Queries implements QueryEngine {
     Reads reads = Reads.start(host, ledger, store, keys, workspace, cores);
     workspace.findWinnersWith(new Winners(ledger, keys, reads));
     Exchanges exchanges = Exchanges.start(host, ledger, reads, workspace, cores);
+    ViewLayouts views = new ViewLayouts(ledger);
     Shared shared =
         new Shared(
             host.network(),
@@ -166,7 +169,8 @@ public final class Queries implements QueryEngine {
             keys,
             new Shuffling(host, exchanges),
             new AggregateCache(host, ledger.self(), cacheBytes),
-            new ViewLayouts(ledger),
+            views,
+            new Learning(host, ledger, views),
             new LargeAggregates(host),
             new MemoryPool(HeapShare.READ_PAGES.of(host) / 2),
             new TopGroups.Hints(host),
@@ -181,6 +185,7 @@ public final class Queries implements QueryEngine {
                         table -> table.schema() + "." + table.name(), table -> table)));
     shared.running().serve(host.network());
     GroupServer.start(host, shared);
+    shared.learning().start(new TableSampler(host, shared));
     return new Queries(shared, exchanges, ledger, PlanCaches.bytesForPlans(host));
   }
 

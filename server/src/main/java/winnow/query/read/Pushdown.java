@@ -194,7 +194,7 @@ public record Pushdown(long firstSeq, long endSeq, List<Condition> conditions, E
   }
 
   /** Without a cast that changes no value. */
-  static Expr bare(Expr operand) {
+  public static Expr bare(Expr operand) {
     return operand instanceof Expr.Cast cast && keepsValues(cast) ? cast.operand() : operand;
   }
 

@@ -51,7 +51,8 @@ final class OldForms {
           annex.barriers,
           annex.timeline,
           LedgerState.EMPTY.releases(),
-          LedgerState.EMPTY.learnt());
+          LedgerState.EMPTY.learnt(),
+          LedgerState.EMPTY.viewSlices());
     }
   }
 

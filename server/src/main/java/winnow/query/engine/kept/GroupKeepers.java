@@ -6,16 +6,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import winnow.base.host.Network;
-import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.View;
-import winnow.cluster.ledger.catalog.ObjectSet;
 import winnow.cluster.overlay.Seating;
 
 /**
@@ -25,7 +20,6 @@ import winnow.cluster.overlay.Seating;
  */
 public final class GroupKeepers {
   private static final int COPIES = 3;
-  private static final long MEASURE_MILLIS = 3000;
 
   private GroupKeepers() {}
 
@@ -60,25 +54,6 @@ public final class GroupKeepers {
     String name =
         layout.name(state.catalog().floorOf(layout.shown().table()).at(watermark)) + "_" + slice;
     return layout.subtracts() ? name + "_" + state.barriers().outvotedAt() : name;
-  }
-
-  /** The copies of a state's views, on those of their keepers that answer. */
-  public static Stream<GroupMessages.ViewCopy> measure(Network network, LedgerState state) {
-    ObjectSet<View> views = state.catalog().views();
-    List<CompletableFuture<GroupMessages.Measured>> answers =
-        views.all().stream()
-            .filter(View::materialized)
-            .flatMap(view -> of(state, view).stream())
-            .distinct()
-            .map(
-                node ->
-                    network
-                        .call(node, new GroupMessages.Measure(), MEASURE_MILLIS)
-                        .exceptionally(_ -> new GroupMessages.Measured(List.of())))
-            .toList();
-    return answers.stream()
-        .flatMap(answer -> WinnowException.await(answer).copies().stream())
-        .filter(copy -> views.get(copy.view()) != null);
   }
 
   /** Those of a view's first slice, even if the view cannot be planned. */

@@ -35,7 +35,7 @@ public final class ViewLayouts {
   public static final long NO_VIEW = 0;
 
   /**
-   * A projection. All but its keepers is fixed for its id.
+   * A projection. Its layout is fixed for its id.
    *
    * @param id that of its view, or the negative of a {@link LearntProjection}'s
    * @param slices a power of two
@@ -50,13 +50,14 @@ public final class ViewLayouts {
   private record Known(
       ObjectSet<View> views,
       Map<Long, LearntProjection> learnt,
+      Map<Long, Integer> viewSlices,
       Cluster cluster,
       Map<Long, List<Entry>> byTable,
       Map<Long, SqlState> failures) {}
 
   private final Ledger ledger;
   private volatile Known known =
-      new Known(ObjectSet.of(List.of()), Map.of(), Cluster.UNFOUNDED, Map.of(), Map.of());
+      new Known(ObjectSet.of(List.of()), Map.of(), Map.of(), Cluster.UNFOUNDED, Map.of(), Map.of());
 
   public ViewLayouts(Ledger ledger) {
     this.ledger = ledger;
@@ -65,6 +66,10 @@ public final class ViewLayouts {
   /** By the ids of the tables that they read. The map is the same object until one changes. */
   public Map<Long, List<Entry>> byTable() {
     return current().byTable;
+  }
+
+  public List<Entry> all() {
+    return byTable().values().stream().flatMap(List::stream).toList();
   }
 
   /** A table's projections: first the declared ones, and then the learnt ones from the oldest. */
@@ -85,6 +90,7 @@ public final class ViewLayouts {
     Known last = known;
     return last.views == state.catalog().views()
         && last.learnt == state.learnt()
+        && last.viewSlices == state.viewSlices()
         && last.cluster == state.cluster();
   }
 
@@ -95,6 +101,7 @@ public final class ViewLayouts {
           new Known(
               state.catalog().views(),
               state.learnt(),
+              state.viewSlices(),
               state.cluster(),
               new HashMap<>(),
               new HashMap<>());
@@ -104,7 +111,12 @@ public final class ViewLayouts {
           .values()
           .forEach(entries -> entries.forEach(entry -> planned.put(entry.id, entry.layout)));
       for (View view : state.catalog().views().all().stream().filter(View::materialized).toList()) {
-        add(next, view.id(), 1, planned, () -> plan(state.catalog(), view));
+        add(
+            next,
+            view.id(),
+            state.viewSlices().getOrDefault(view.id(), 1),
+            planned,
+            () -> plan(state.catalog(), view));
       }
       for (LearntProjection learnt : state.learnt().values()) {
         add(next, -learnt.id(), learnt.slices(), planned, () -> plan(learnt));

@@ -59,6 +59,7 @@ public final class Ticket implements AutoCloseable {
   private Turnstile.@Nullable Place place;
   private @Nullable Supplier<Size> guess;
   private boolean mayStartOver;
+  private boolean hasRestarted;
   private volatile Size size = Size.NONE;
   private volatile @Nullable Scratch scratch;
   private volatile long enteredMillis;
@@ -125,11 +126,17 @@ public final class Ticket implements AutoCloseable {
    * later ones that are taking quick turns, and leaves the large turn to the next.
    */
   public void awaitRestart() {
+    hasRestarted = true;
     await();
     if (guess != null && guess.get().compareTo(size) < 0 && !tryEnter(Size.QUICK)) {
       await();
     }
     guess = null;
+  }
+
+  /** Whether an earlier attempt at its statement ended with {@link MustWait}. */
+  public boolean hasRestarted() {
+    return hasRestarted;
   }
 
   /** As {@link #need}, for a statement that is about to hold so much in all. */

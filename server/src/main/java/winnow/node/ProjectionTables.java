@@ -1,0 +1,144 @@
+package winnow.node;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Network;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.View;
+import winnow.query.engine.kept.GroupMessages.ViewCopy;
+import winnow.query.engine.kept.KeptAggregate;
+import winnow.query.engine.kept.ViewLayouts;
+import winnow.query.engine.learn.LearningMessages;
+import winnow.query.engine.learn.ProjectionCopies;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
+import winnow.query.sql.catalog.SystemTable;
+
+/**
+ * The tables of the sys schema that list projections. A learnt one is made of other users' queries,
+ * so they name only the columns that it reads, and never a constant or an expression.
+ */
+final class ProjectionTables {
+  private static final long PATIENCE_MILLIS = 3000;
+
+  /** The view is null if it is learnt, and the table if the user may not see that. */
+  private record Listed(
+      ViewLayouts.Entry entry,
+      @Nullable View view,
+      @Nullable Table table,
+      ProjectionCopies copies,
+      long uses,
+      long watermark) {
+    KeptAggregate shown() {
+      return entry.layout().shown();
+    }
+
+    /** Those that the expressions read, in their order. */
+    String columns(Stream<Expr> exprs) {
+      return table == null
+          ? ""
+          : exprs
+              .map(Expr::columns)
+              .flatMapToInt(BitSet::stream)
+              .distinct()
+              .mapToObj(at -> at == 0 ? "_seq" : table.fields().get(at + Plan.Scan.SEQ).name())
+              .collect(Collectors.joining(", "));
+    }
+  }
+
+  private record NamedCopy(String name, ViewCopy copy) {}
+
+  private final Network network;
+  private final Ledger ledger;
+  private final ViewLayouts projections;
+
+  private ProjectionTables(Network network, Ledger ledger) {
+    this.network = network;
+    this.ledger = ledger;
+    projections = new ViewLayouts(ledger);
+  }
+
+  static List<SystemTable> all(Network network, Ledger ledger) {
+    ProjectionTables tables = new ProjectionTables(network, ledger);
+    return List.of(
+        Listing.streaming("sys.projections", (state, _) -> tables.listed(state))
+            .number("id", one -> Math.abs(one.entry.id()))
+            .flag("learnt", one -> one.entry.isLearnt())
+            .text("view_name", one -> one.view == null ? "" : one.view.name())
+            .text("table_name", one -> one.table == null ? "" : one.table.name())
+            .flag("latest", one -> one.entry.layout().subtracts())
+            .text("key_columns", one -> one.columns(one.shown().keys().stream()))
+            .text("condition_columns", one -> one.columns(one.shown().terms().stream()))
+            .text("value_columns", one -> one.columns(valuesOf(one.shown())))
+            .number("slices", one -> one.entry.slices())
+            .flag("made", one -> one.copies.isMade())
+            .number("uses", Listed::uses)
+            .number("stored_rows", one -> one.copies.storedRows())
+            .number("bytes", one -> one.copies.bytes())
+            .number("lag", one -> Math.max(0, one.watermark - one.copies.watermark()))
+            .text("error", one -> one.copies.error()),
+        Listing.streaming("sys.materialized_views", (state, _) -> tables.viewCopies(state))
+            .relation("name", NamedCopy::name)
+            .number("node", named -> named.copy.node())
+            .number("watermark", named -> named.copy.watermark())
+            .number("stored_rows", named -> named.copy.storedRows())
+            .number("bytes", named -> named.copy.bytes())
+            .text("error", named -> named.copy.error()));
+  }
+
+  private static Stream<Expr> valuesOf(KeptAggregate aggregate) {
+    return aggregate.calls().stream()
+        .flatMap(call -> Stream.concat(call.arguments().stream(), Stream.of(call.filter())));
+  }
+
+  private Map<Long, List<ViewCopy>> copies() {
+    return WinnowException.await(ProjectionCopies.measure(network, ledger.state(), projections));
+  }
+
+  /** The state has only what its user may see. */
+  private Stream<Listed> listed(LedgerState state) {
+    CompletableFuture<Map<Long, Long>> counting = uses();
+    Map<Long, List<ViewCopy>> copies = copies();
+    Map<Long, Long> uses = WinnowException.await(counting);
+    return projections.all().stream()
+        .map(
+            entry ->
+                new Listed(
+                    entry,
+                    state.catalog().views().get(entry.id()),
+                    state.catalog().table(entry.layout().shown().table()),
+                    new ProjectionCopies(
+                        copies.getOrDefault(entry.id(), List.of()), entry.slices()),
+                    uses.getOrDefault(entry.id(), 0L),
+                    state.watermark()))
+        .filter(one -> one.entry.isLearnt() ? one.table != null : one.view != null);
+  }
+
+  /** None if the leader cannot be asked. */
+  private CompletableFuture<Map<Long, Long>> uses() {
+    return CompletableFuture.completedFuture(ledger.leader())
+        .thenCompose(
+            leader -> network.call(leader, new LearningMessages.CountUses(), PATIENCE_MILLIS))
+        .handle((uses, _) -> uses == null ? Map.of() : uses.counts());
+  }
+
+  private Stream<NamedCopy> viewCopies(LedgerState state) {
+    return copies().entrySet().stream()
+        .filter(each -> state.catalog().views().get(each.getKey()) != null)
+        .flatMap(each -> each.getValue().stream())
+        .map(
+            copy ->
+                new NamedCopy(
+                    requireNonNull(state.catalog().views().get(copy.view())).name(), copy));
+  }
+}

@@ -1,0 +1,101 @@
+package winnow.query.engine.learn;
+
+import com.google.common.math.LongMath;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import winnow.base.host.DiskRoom;
+import winnow.base.host.Host;
+import winnow.base.host.Setting;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.ProjectionCommand;
+
+/**
+ * What learnt projections may cost together. The leader takes its own disk and cores for those of
+ * every node.
+ */
+final class LearningBudget {
+  static final int MOST_PER_TABLE = 32;
+  private static final int MOST_PER_ROLE = ProjectionCommand.MOST / 2;
+  static final int MOST_SLICES = 64;
+  static final int COPIES = 3;
+
+  /** A slice is meant to have no more than this, and its keepers together to use half a core. */
+  private static final long SLICE_BYTES = 1L << 30;
+
+  private static final double SLICE_CORES = 0.5;
+
+  /**
+   * What one learnt projection takes.
+   *
+   * @param id 0 until it is learnt
+   * @param bytes of one copy
+   * @param cores to keep up with its table's present rate
+   */
+  record Cost(long id, long table, String role, int slices, long bytes, double cores) {}
+
+  private final Host host;
+  private final double diskShare;
+  private final double cpuShare;
+  private final long keptBytes;
+
+  LearningBudget(Host host) {
+    this.host = host;
+    diskShare = (double) host.settings().getLong(Setting.LEARN_DISK_PERCENT) / 100;
+    cpuShare = (double) host.settings().getLong(Setting.LEARN_CPU_PERCENT) / 100;
+    keptBytes = DiskRoom.keptFromQueries(host.disk(), host.settings());
+  }
+
+  boolean isZero() {
+    return diskShare <= 0 || cpuShare <= 0;
+  }
+
+  static int slicesFor(long bytes, double cores) {
+    double wanted = Math.max((double) bytes / SLICE_BYTES, cores / SLICE_CORES);
+    return (int) LongMath.ceilingPowerOfTwo(Math.clamp((long) Math.ceil(wanted), 1, MOST_SLICES));
+  }
+
+  /** Whether there is room for one more beside these. */
+  boolean fits(Cost added, List<Cost> present, Cluster cluster) {
+    List<Cost> all = Stream.concat(present.stream(), Stream.of(added)).toList();
+    return all.size() <= ProjectionCommand.MOST
+        && all.stream().filter(one -> one.table == added.table).count() <= MOST_PER_TABLE
+        && all.stream().filter(one -> one.role.equals(added.role)).count() <= MOST_PER_ROLE
+        && bytesOfNode(all, cluster) < diskBytes(present, cluster)
+        && cpuUse(all, cluster) < 1;
+  }
+
+  /** As a part of the budget. */
+  double diskUse(List<Cost> all, Cluster cluster) {
+    return bytesOfNode(all, cluster) / Math.max(1, diskBytes(all, cluster));
+  }
+
+  /** As a part of the budget. */
+  double cpuUse(List<Cost> all, Cluster cluster) {
+    return all.stream().mapToDouble(Cost::cores).sum()
+        / (cpuShare * host.cores() * cluster.active().size());
+  }
+
+  private double diskBytes(List<Cost> present, Cluster cluster) {
+    return diskShare
+        * ((double) (DiskWatch.freeBytes(host) - keptBytes) + bytesOfNode(present, cluster));
+  }
+
+  /** What the fullest node has: the first slices of one table, or an even part of everything. */
+  private static double bytesOfNode(Collection<Cost> all, Cluster cluster) {
+    ToLongFunction<Cost> ofSlice = one -> one.bytes / one.slices;
+    long ofTable =
+        all.stream()
+            .collect(Collectors.groupingBy(Cost::table, Collectors.summingLong(ofSlice)))
+            .values()
+            .stream()
+            .reduce(0L, Math::max);
+    double even =
+        (double) all.stream().mapToLong(Cost::bytes).sum()
+            * COPIES
+            / Math.max(COPIES, cluster.active().size());
+    return Math.max((double) ofTable, even);
+  }
+}
