@@ -21,6 +21,8 @@ that are void, and `Followers` holds each bound's values against them. A time is
 - A start above the next number is refused only on the tables that are checked anyway. On others, a reader that waits for a future number keeps working, and a query pays one look at the catalog.
 - Until a restored cluster has a new row, every past time is refused. Otherwise a job that polls by its own clock would step over the restore unnoticed.
 
+**Clocks that go back.** Once rows got times again after such a step, a job by `arrival_time` could pass over them. A start among the repeated times, or among those that the clocks have yet to reach again, is void on every table. That alone does not turn on the rest of the check.
+
 **Wrong guesses.** The first version folded whole conditions, which dropped the marks that say which view wrote a bound, and so refused a replaced view's own constant. The count that `EXPIRE BEFORE` makes is itself an end from before a swap, and has to turn the check off.
 
 **Cost.** Reports that used arithmetic on `_seq`, functions of `arrival_time`, or `NOT EXISTS` over old marks need the bound. A joined position is read once, and once more for each void range above its least value. No times were measured.

@@ -335,6 +335,13 @@ class SwappedCopyTest {
     assertThat(total("t")).isEqualTo(30);
   }
 
+  @Test
+  void keysThatPaddingMakesEqualAreNotSwappedIn() throws SQLException {
+    run(admin, "CREATE TABLE loose@ (k text PRIMARY KEY); INSERT INTO loose@ VALUES ('a'), ('a ')");
+    run(admin, "CREATE TABLE padded@ (k char(3) PRIMARY KEY); INSERT INTO padded@ TABLE loose@");
+    assertThat(Refusal.refused("55000", () -> run(admin, "DROP TABLE loose@"))).contains("other winners");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"VIEW", "MATERIALIZED VIEW"})
   void noViewStaysBehindOnTheOldTable(String kind) throws SQLException {

@@ -93,6 +93,12 @@ class WrongClockTest {
     assertThat(timed).as("rows with a time").isOne();
     String latest = "SELECT \"latest arrival\"(max(_seq))::date - current_date FROM fills";
     assertThat(number(db, latest)).as("what the checks of positions go by").isGreaterThan(360);
+    String since = "SELECT count(*) FROM fills WHERE id = 2 AND arrival_time(_seq) > now() %s";
+    assertThat(number(db, since.formatted("- interval '1 hour'"))).isOne();
+    assertThatThrownBy(() -> number(db, since.formatted("+ interval '200 days'")))
+        .as("a job that had followed the clock while it was ahead")
+        .hasMessageContaining("show twice");
+    assertThat(number(db, since.formatted("+ interval '200 days' AND _seq >= 0"))).isZero();
 
     // Their times make no row older: the clock is now behind its last stamp, and then 10 days
     // ahead.

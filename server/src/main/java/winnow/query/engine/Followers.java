@@ -44,7 +44,7 @@ final class Followers {
     if (Plans.scans(plan)
         .filter(scan -> scan.columns().contains(Plan.Scan.SEQ))
         .map(scan -> VoidPositions.of(query, scan, Expr.Literal.TRUE))
-        .anyMatch(voids -> voids.exist() || voids.mayLackRows())) {
+        .anyMatch(voids -> voids.exist() || voids.mayLackRows() || !voids.repeatedTimes().isEmpty())) {
       Plan marked = Objects.requireNonNullElse(query.viewBounds().marked(), plan);
       List<Use> uses = NumberUses.in(withArguments(query, marked));
       Followers followers = new Followers(query, uses);
@@ -143,6 +143,9 @@ final class Followers {
   private List<Span> spans(VoidPositions voids, Bound bound) {
     boolean byTime = bound.byTime();
     List<Span> spans = new ArrayList<>(bound.mayStart() ? voids.expired(byTime) : List.of());
+    if (byTime && bound.mayStart() && !isPresent(bound, voids)) {
+      spans.addAll(voids.repeatedTimes());
+    }
     if (voids.exist() && !isPresent(bound, voids)) {
       spans.addAll(voids.replaced(byTime));
       spans.addAll(byTime || bound.mayStart() ? voids.restored(byTime) : List.of());

@@ -1,5 +1,9 @@
 package winnow.query.engine;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import winnow.cluster.ledger.RepeatedTimes;
+import winnow.cluster.ledger.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -125,6 +129,26 @@ record VoidPositions(
       }
     }
     return spans;
+  }
+
+  /** A job that had reached such a time would miss the rows that came after the clocks went back. */
+  List<Span> repeatedTimes() {
+    RangeSet<Long> repeated = RepeatedTimes.in(query.state().catalog());
+    Timeline timeline = query.state().timeline();
+    long nowMillis = query.context().nowMicros() / 1000;
+    if (timeline.isCatchingUpAt(nowMillis)) {
+      repeated.add(Range.closed(nowMillis, timeline.clockMillis()));
+    }
+    return repeated.asRanges().stream()
+        .map(
+            millis ->
+                new Span(
+                    millis.lowerEndpoint() * 1000,
+                    millis.upperEndpoint() * 1000 + 1,
+                    SqlState.INVALID_PARAMETER,
+                    "which the clocks show twice",
+                    "may have missed rows, and should keep watermark() as its position"))
+        .toList();
   }
 
   /** Only another cluster can have given these, such as an earlier restore with a wrong clock. */

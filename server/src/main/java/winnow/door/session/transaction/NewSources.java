@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
 import org.pcollections.TreePMap;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.Catalog;
@@ -51,7 +54,7 @@ record NewSources(TreePMap<String, Link> links) {
           reached.add(new Link(copy, earlier.source(), Math.min(watermark, earlier.watermark())));
         }
       }
-      if (skipsWinners || !kept.tables().contains(read)) {
+      if (skipsWinners || !kept.tables().contains(read) || padsKeys(target, catalog.table(read))) {
         reached.replaceAll(Link::doubted);
       }
       for (Link link : reached) {
@@ -86,6 +89,17 @@ record NewSources(TreePMap<String, Link> links) {
                     .anyMatch(
                         old -> old.source() == link.source() && !later(old, link).equals(old)))
         .toList();
+  }
+
+  /** Whether keys that differ in their trailing spaces may become one, as 'a' and 'a ' do in char. */
+  private static boolean padsKeys(Table copy, @Nullable Table source) {
+    return source != null
+        && keyKinds(copy).filter(Kind.CHAR::equals).count() > keyKinds(source).filter(Kind.CHAR::equals).count()
+        && keyKinds(source).anyMatch(kind -> kind == Kind.TEXT || kind == Kind.VARCHAR);
+  }
+
+  private static Stream<Kind> keyKinds(Table table) {
+    return table.key().stream().map(at -> table.fields().get(at).type().kind());
   }
 
   /** A raised link no longer tells of the columns that its source has gained since. */
