@@ -154,6 +154,8 @@ class FoundingTest {
       }
     }
     growToThreeVoters(first, byVoters);
+    // While the original is at hand, its own mark stops the copy before the records are asked.
+    Files.move(first.folder(), folder.resolve("lost"));
 
     FutureTask<?> restored = task(founder("old", secrets));
     Thread thread = Thread.ofPlatform().start(restored);

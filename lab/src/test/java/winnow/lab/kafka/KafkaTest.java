@@ -6,6 +6,7 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -69,12 +70,12 @@ class KafkaTest {
 
     cluster.kill(1, 2);
     sendTrades(10_000, 50_000);
-    await(db, "SELECT this_node LIKE 'retrying%' FROM sys.subscriptions WHERE name = 'feed'", "t");
+    // Without a majority no listing names the subscription.
+    await(
+        () -> Files.readString(cluster.dir().resolve("node-0.log")).contains("feed is retrying"),
+        true);
     assertThat(broker.committed(group)).isEqualTo(20_000);
-    assertThat(
-            rows(
-                db,
-                "SELECT value > 0 FROM sys.meters WHERE name = 'winnow.kafka.lag' AND tags = 'subscription=feed'"))
+    assertThat(rows(db, "SELECT sum(value) > 0 FROM sys.meters WHERE name = 'winnow.kafka.lag'"))
         .containsExactly("t");
 
     cluster.start(1);

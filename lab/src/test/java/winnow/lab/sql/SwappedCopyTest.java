@@ -339,7 +339,8 @@ class SwappedCopyTest {
   void keysThatPaddingMakesEqualAreNotSwappedIn() throws SQLException {
     run(admin, "CREATE TABLE loose@ (k text PRIMARY KEY); INSERT INTO loose@ VALUES ('a'), ('a ')");
     run(admin, "CREATE TABLE padded@ (k char(3) PRIMARY KEY); INSERT INTO padded@ TABLE loose@");
-    assertThat(Refusal.refused("55000", () -> run(admin, "DROP TABLE loose@"))).contains("other winners");
+    assertThat(Refusal.refused("55000", () -> run(admin, "DROP TABLE loose@")))
+        .contains("other winners");
   }
 
   @ParameterizedTest

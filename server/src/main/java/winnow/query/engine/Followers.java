@@ -44,7 +44,8 @@ final class Followers {
     if (Plans.scans(plan)
         .filter(scan -> scan.columns().contains(Plan.Scan.SEQ))
         .map(scan -> VoidPositions.of(query, scan, Expr.Literal.TRUE))
-        .anyMatch(voids -> voids.exist() || voids.mayLackRows() || !voids.repeatedTimes().isEmpty())) {
+        .anyMatch(
+            voids -> voids.exist() || voids.mayLackRows() || !voids.repeatedTimes().isEmpty())) {
       Plan marked = Objects.requireNonNullElse(query.viewBounds().marked(), plan);
       List<Use> uses = NumberUses.in(withArguments(query, marked));
       Followers followers = new Followers(query, uses);

@@ -2,8 +2,6 @@ package winnow.query.engine;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
-import winnow.cluster.ledger.RepeatedTimes;
-import winnow.cluster.ledger.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -11,7 +9,9 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.RepeatedTimes;
 import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.View;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.RowFloor;
@@ -131,7 +131,9 @@ record VoidPositions(
     return spans;
   }
 
-  /** A job that had reached such a time would miss the rows that came after the clocks went back. */
+  /**
+   * A job that had reached such a time would miss the rows that came after the clocks went back.
+   */
   List<Span> repeatedTimes() {
     RangeSet<Long> repeated = RepeatedTimes.in(query.state().catalog());
     Timeline timeline = query.state().timeline();

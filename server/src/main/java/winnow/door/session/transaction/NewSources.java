@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import winnow.base.row.Kind;
 import org.pcollections.TreePMap;
+import winnow.base.row.Kind;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.TableSources;
@@ -91,10 +91,13 @@ record NewSources(TreePMap<String, Link> links) {
         .toList();
   }
 
-  /** Whether keys that differ in their trailing spaces may become one, as 'a' and 'a ' do in char. */
+  /**
+   * Whether keys that differ in their trailing spaces may become one, as 'a' and 'a ' do in char.
+   */
   private static boolean padsKeys(Table copy, @Nullable Table source) {
     return source != null
-        && keyKinds(copy).filter(Kind.CHAR::equals).count() > keyKinds(source).filter(Kind.CHAR::equals).count()
+        && keyKinds(copy).filter(Kind.CHAR::equals).count()
+            > keyKinds(source).filter(Kind.CHAR::equals).count()
         && keyKinds(source).anyMatch(kind -> kind == Kind.TEXT || kind == Kind.VARCHAR);
   }
 
