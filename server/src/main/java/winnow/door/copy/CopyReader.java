@@ -379,5 +379,8 @@ public final class CopyReader implements Batches {
   public void close() {
     usualBuffer.close();
     longRow.close();
+    if (watcher != null) {
+      watcher.close();
+    }
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
  * Sees delimited text that is a file, and no COPY, as it is split. Such text may have rows of only
  * delimiters, and a delimiter at the end of every line.
  */
-public interface FileWatcher {
+public interface FileWatcher extends AutoCloseable {
   /** The column that a name in the header means, or else the name. */
   String column(String name);
 
@@ -28,4 +28,7 @@ public interface FileWatcher {
 
   /** Throws if the file is in doubt. */
   void end();
+
+  @Override
+  void close();
 }

@@ -28,12 +28,12 @@ public record SeenValue(byte[] bytes, int from, int to, int traits, double numbe
   static final int FILLER = 64;
 
   static final int TRAIT_SETS = 128;
+  public static final int MAX_COPIED_BYTES = 256;
   public static final SeenValue EMPTY = new SeenValue(new byte[0], 0, 0, 0, Double.NaN, 0);
 
   private static final Pattern NUMBERED = Pattern.compile("(.*?)(\\d{1,15})");
   private static final int DIGITS_IN_GROUP = 3;
   private static final int LEAST_NINES = 4;
-  private static final int MAX_COPIED_BYTES = 256;
   private static final byte[] TRAITS_OF_BYTE = new byte[256];
   private static final double[] POWERS_OF_TEN = new double[48];
 

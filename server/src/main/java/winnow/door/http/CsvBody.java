@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Field;
+import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -36,6 +39,8 @@ final class CsvBody implements FileWatcher {
   private final ColumnNames names;
   private final CopyOptions options;
   private final Stated stated;
+  private final MemoryPool memory;
+  private @Nullable WatchedRows watched;
   private final BitSet bare = new BitSet();
   private List<Field> fields = List.of();
   private Trailers trailers = new Trailers(0, List.of());
@@ -52,7 +57,8 @@ final class CsvBody implements FileWatcher {
   private long unendedLine;
   private @Nullable WinnowException refusal;
 
-  CsvBody(Table table, CopyOptions options, Stated stated) {
+  CsvBody(Table table, CopyOptions options, Stated stated, MemoryPool memory) {
+    this.memory = memory;
     this.table = table;
     this.names = new ColumnNames(table);
     this.options = options;
@@ -73,39 +79,59 @@ final class CsvBody implements FileWatcher {
     fields = places.stream().map(target::field).toList();
     trailers = new Trailers(fields.size(), places.stream().filter(target::isKey).toList());
     decimals = new SeenDecimals(fields);
+    watched = new WatchedRows(fields.size(), this::neededBytes, memory, this::look);
     allQuoted =
         fields.size() > 1
             && quotedNames.size() >= fields.size()
             && Doubts.someNeedNoQuotes(quotedNames, (char) options.delimiter());
   }
 
+  private int neededBytes(int cell) {
+    boolean isCheckedWhole = fields.get(cell).type().kind() == Kind.BYTEA;
+    return isCheckedWhole ? Integer.MAX_VALUE : SeenValue.MAX_COPIED_BYTES;
+  }
+
   @Override
   public void row(long line, RowScanner row, byte[] bytes, IntPredicate isNull) {
+    int width = fields.size();
+    int last = row.values() - 1;
+    unendedLine = row.end() == row.next() && last < width && !row.isQuoted(last) ? line : 0;
+    widerThanHeader = row.values() > width && !header.endsWithDelimiter();
+    hasRowNames =
+        hasRowNames
+            && widerThanHeader
+            && row.isQuoted(0)
+            && !isNull.test(0)
+            && Doubts.isRowNumber(SeenValue.copyOf(bytes, row.start(0), row.end(0)).text());
+    rows++;
+    Objects.requireNonNull(watched).add(line, row, bytes, isNull);
+  }
+
+  /** On any thread, but on one at a time. */
+  private void look(WatchedRows.Row row) {
     SeenValue[] values = new SeenValue[fields.size()];
     BitSet quoted = new BitSet(0);
     for (int cell = 0; cell < values.length; cell++) {
-      if (isNull.test(cell)) {
+      if (row.isNull(cell)) {
         values[cell] = SeenValue.EMPTY;
         continue;
       }
-      values[cell] = SeenValue.copyOf(bytes, row.start(cell), row.end(cell));
+      int from = row.start(cell);
+      int to = Math.min(row.end(cell), from + SeenValue.MAX_COPIED_BYTES);
+      values[cell] = SeenValue.of(row.bytes(), from, to);
       (row.isQuoted(cell) && !allQuoted ? quoted : bare).set(cell);
-      checkValue(line, row, bytes, cell, values[cell]);
+      checkValue(row, cell, values[cell]);
     }
-    int last = row.values() - 1;
-    unendedLine = row.end() == row.next() && last < values.length && !row.isQuoted(last) ? line : 0;
-    widerThanHeader = row.values() > values.length && !header.endsWithDelimiter();
-    hasRowNames &= widerThanHeader && row.isQuoted(0) && Doubts.isRowNumber(values[0].text());
-    rows++;
-    decimals.add(values, line);
+    decimals.add(values, row.line());
     if (!stated.allRows && refusal == null) {
-      refuseTotals(line, row, values, quoted);
-      trailers.add(line, values, quoted);
+      refuseTotals(row, values, quoted);
+      trailers.add(row.line(), values, quoted);
     }
   }
 
-  private void checkValue(long line, RowScanner row, byte[] bytes, int cell, SeenValue value) {
+  private void checkValue(WatchedRows.Row row, int cell, SeenValue value) {
     Field field = fields.get(cell);
+    byte[] bytes = row.bytes();
     int from = row.start(cell);
     int to = row.end(cell);
     try {
@@ -128,11 +154,11 @@ final class CsvBody implements FileWatcher {
         default -> {}
       }
     } catch (WinnowException doubt) {
-      refuse("line " + line + ", column " + field.name() + ": " + doubt.getMessage(), doubt.hint());
+      refuse("line " + row.line() + ", column " + field.name() + ": " + doubt.getMessage(), doubt.hint());
     }
   }
 
-  private void refuseTotals(long line, RowScanner row, SeenValue[] values, BitSet quoted) {
+  private void refuseTotals(WatchedRows.Row row, SeenValue[] values, BitSet quoted) {
     int first = 0;
     while (first < values.length - 1 && values[first].isEmpty()) {
       first++;
@@ -143,7 +169,7 @@ final class CsvBody implements FileWatcher {
             Arrays.stream(values).map(SeenValue::text).toArray(String[]::new),
             first,
             row.isQuoted(0) && !IntStream.range(0, values.length).allMatch(row::isQuoted))) {
-      refuse("line " + line + " looks like a row of totals", SAY_ALL_ROWS);
+      refuse("line " + row.line() + " looks like a row of totals", SAY_ALL_ROWS);
     }
   }
 
@@ -153,6 +179,7 @@ final class CsvBody implements FileWatcher {
 
   @Override
   public void end() {
+    Objects.requireNonNull(watched).showAll();
     if (refusal != null) {
       throw refusal;
     }
@@ -182,5 +209,12 @@ final class CsvBody implements FileWatcher {
     }
     decimals.requireWhole(
         unendedLine, fields.size() - 1, "If that line is whole, give it a line end.");
+  }
+
+  @Override
+  public void close() {
+    if (watched != null) {
+      watched.close();
+    }
   }
 }

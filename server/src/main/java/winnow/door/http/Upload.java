@@ -78,7 +78,7 @@ record Upload(Session session, Exchange exchange, ClientMemory memory) {
         boolean nullText = given.containsKey("null") || checked.format() != CopyOptions.Format.CSV;
         CsvBody.Stated stated = new CsvBody.Stated(allRows, mapping.pointIsStated(), nullText);
         yield new CopyReader(body, mapping.applyTo(target), checked, zone, memory)
-            .asFile(new CsvBody(target.table(), checked, stated))
+            .asFile(new CsvBody(target.table(), checked, stated, memory.waiting()))
             .checking(mapping.pointCheck(checked));
       }
       default ->
