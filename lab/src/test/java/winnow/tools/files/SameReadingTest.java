@@ -119,6 +119,23 @@ class SameReadingTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"10,line 12", "30000,line 30002", "60000,line 60002", "-1,"})
+  void aLongFileIsSearchedFromEndToEnd(int rowsAboveTotal, String place) throws Exception {
+    StringBuilder text = new StringBuilder("id,note,amount~");
+    long sum = 0;
+    for (int row = 0; row < 60_000; row++) {
+      int amount = 1000 + row * 7919 % 1000;
+      sum += amount;
+      text.append("B%d,K%d,%d.00~".formatted(row, row % 7, amount));
+      text.append(row + 1 == rowsAboveTotal ? "ENDE,," + sum + ".00~" : "");
+    }
+    String table = newTable(COLUMNS);
+    String answer = post(table, text.toString(), "");
+    assertThat(answer).contains(place == null ? "{\"rows\":60000}" : place);
+    assertThat(rows(table)).hasSize(place == null ? 60_000 : 0);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiterString = " -> ",
       quoteCharacter = '`',

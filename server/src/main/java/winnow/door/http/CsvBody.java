@@ -154,7 +154,9 @@ final class CsvBody implements FileWatcher {
         default -> {}
       }
     } catch (WinnowException doubt) {
-      refuse("line " + row.line() + ", column " + field.name() + ": " + doubt.getMessage(), doubt.hint());
+      refuse(
+          "line " + row.line() + ", column " + field.name() + ": " + doubt.getMessage(),
+          doubt.hint());
     }
   }
 

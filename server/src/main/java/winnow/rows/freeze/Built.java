@@ -1,6 +1,7 @@
 package winnow.rows.freeze;
 
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.PeekableIntIterator;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
 import winnow.base.wire.ClusterLevel;
@@ -26,7 +27,7 @@ public record Built(FileId file, TimeSpan times) {
     return times.equals(found) || times.equals(found.withoutGap());
   }
 
-  private static TimeSpan timesOf(Copy segment, int column) {
+  static TimeSpan timesOf(Copy segment, int column) {
     if (column < 0) {
       return TimeSpan.UNKNOWN;
     }
@@ -34,14 +35,13 @@ public record Built(FileId file, TimeSpan times) {
     // A column that was added after these rows is NULL in all of them.
     int rows = column < segment.rows().columnCount() ? segment.rows().rows() : 0;
     Rows source = OnePass.over(segment.rows());
+    PeekableIntIterator losers = segment.losers().getIntIterator();
     for (int from = 0; from < rows; from += Segment.WINDOW_ROWS) {
       int to = Math.min(rows, from + Segment.WINDOW_ROWS);
       LongColumn times = (LongColumn) source.read(new int[] {column}, from, to).column(0);
-      for (int row = 0; row < times.size(); row++) {
-        long time = times.values()[row];
-        if (clusters.isNew(time) && !times.isNull(row) && !segment.losers().contains(from + row)) {
-          clusters.add(time);
-        }
+      for (int start = from, end; start < to; start = end + 1) {
+        end = losers.hasNext() && losers.peekNext() < to ? losers.next() : to;
+        clusters.addAll(times, start - from, end - from);
       }
     }
     return clusters.span(column);

@@ -2,6 +2,7 @@ package winnow.rows.freeze;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import winnow.base.row.LongColumn;
 import winnow.cluster.ledger.TimeSpan;
 
 /**
@@ -23,13 +24,16 @@ final class TimeClusters {
     Arrays.fill(greatest, Long.MIN_VALUE);
   }
 
-  /** Whether adding it would change anything. */
-  boolean isNew(long time) {
-    int band = bandOf(time);
-    return time < least[band] || time > greatest[band];
+  /** Adds the rows {@code [from, to)} that are not NULL. */
+  void addAll(LongColumn times, int from, int to) {
+    for (int row = from; row < to; row++) {
+      if (!times.isNull(row)) {
+        add(times.values()[row]);
+      }
+    }
   }
 
-  void add(long time) {
+  private void add(long time) {
     first = hasFirst ? first : time;
     hasFirst = true;
     int band = bandOf(time);

@@ -48,6 +48,13 @@ final class SummaryCheck {
       Block block = index.blocks().get(position);
       Selection rows = Selection.range(block.first(), block.end());
       boolean coded = position < index.codedBlocks();
+      if (!coded && index.isBytes() && filter == null) {
+        // Only its mark for NULLs sums it up, and the block's lengths show those.
+        if (!block.hasNulls() && column.load(block).hasNulls()) {
+          return false;
+        }
+        continue;
+      }
       supply.takeBack();
       Column values =
           coded || !index.isBytes()
@@ -71,8 +78,10 @@ final class SummaryCheck {
   }
 
   private static boolean marksNulls(Block block, Column values) {
-    for (int row = 0; !block.hasNulls() && row < values.size(); row++) {
-      if (values.isNull(row)) {
+    boolean[] nulls =
+        values instanceof LongColumn longs ? longs.nulls() : ((BytesColumn) values).nulls();
+    for (int row = 0; !block.hasNulls() && nulls != null && row < values.size(); row++) {
+      if (nulls[row]) {
         return false;
       }
     }
@@ -81,9 +90,12 @@ final class SummaryCheck {
 
   /** Each value outside the block's range must be the next outlier. Codes have none. */
   private boolean covers(Block block, LongColumn longs) {
-    for (int row = 0; row < longs.size(); row++) {
-      long value = longs.values()[row];
-      if ((value < block.min() || value > block.max())
+    long[] values = longs.values();
+    long min = block.min();
+    long max = block.max();
+    for (int row = 0, rows = longs.size(); row < rows; row++) {
+      long value = values[row];
+      if ((value < min || value > max)
           && !longs.isNull(row)
           && (index.isBytes() || !takeOutlier(block.first() + row, value))) {
         return false;

@@ -21,6 +21,7 @@ public final class PackedKeys {
   static final byte MARK = (byte) 0xF9;
   private static final int GROUP = 16;
   private static final int MAX_GROUPS = 255;
+  private static final int NOT_DIGITS = -1;
   private static final long ONES = 0x0101010101010101L;
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -93,17 +94,31 @@ public final class PackedKeys {
     int[] starts = keys.offsets();
     byte[] packed = new byte[starts[keys.size()] - starts[0] + 2 * keys.size()];
     int[] ends = new int[keys.size() + 1];
-    int at = 0;
-    for (int row = 0; row < keys.size(); row++) {
-      int groups = groups(data, starts[row], starts[row + 1]);
-      if (groups > 0 || isMarked(keys, row)) {
-        packed[at++] = MARK;
-        packed[at++] = (byte) groups;
+    for (int row = 0, groups = 0; row < keys.size(); row++) {
+      int start = starts[row];
+      int end = starts[row + 1];
+      // A key is most likely shaped like the one before, and then its digits are read only once.
+      int plainEnd = end - groups * GROUP;
+      int at =
+          groups > 0 && plainEnd >= start && !endsInGroup(data, start, plainEnd)
+              ? putMarked(data, start, end, groups, packed, ends[row])
+              : NOT_DIGITS;
+      if (at == NOT_DIGITS) {
+        groups = groups(data, start, end);
+        at =
+            groups > 0 || isMarked(keys, row)
+                ? putMarked(data, start, end, groups, packed, ends[row])
+                : putGroups(data, start, end, 0, packed, ends[row]);
       }
-      at = putGroups(data, starts[row], starts[row + 1], groups, packed, at);
       ends[row + 1] = at;
     }
     return new BytesColumn(packed, ends, null, keys.size());
+  }
+
+  private static int putMarked(byte[] data, int start, int end, int groups, byte[] out, int first) {
+    out[first] = MARK;
+    out[first + 1] = (byte) groups;
+    return putGroups(data, start, end, groups, out, first + 2);
   }
 
   private static BytesColumn packVersioned(BytesColumn keys) {
@@ -125,17 +140,25 @@ public final class PackedKeys {
     return new BytesColumn(packed, ends, null, keys.size());
   }
 
-  /** Writes bytes that end in so many groups of digits, and returns where it ended. */
+  /**
+   * Writes bytes that end in so many groups of digits, and returns where it ended, or {@link
+   * #NOT_DIGITS} if they do not.
+   */
   private static int putGroups(byte[] data, int start, int end, int groups, byte[] out, int first) {
     int plain = end - start - groups * GROUP;
-    System.arraycopy(data, start, out, first, plain);
+    if (plain > 0) {
+      System.arraycopy(data, start, out, first, plain);
+    }
     int at = first + plain;
-    for (int from = start + plain; from < end; from += GROUP) {
-      long high = values((long) LONGS.get(data, from));
-      LONGS.set(out, at, high << 4 | values((long) LONGS.get(data, from + Long.BYTES)));
+    long strange = 0;
+    for (int from = start + plain; from != end; from += GROUP) {
+      long high = (long) LONGS.get(data, from);
+      long low = (long) LONGS.get(data, from + Long.BYTES);
+      LONGS.set(out, at, values(high) << 4 | values(low));
+      strange |= notDigits(high) | notDigits(low);
       at += Long.BYTES;
     }
-    return at;
+    return strange == 0 ? at : NOT_DIGITS;
   }
 
   private static boolean isMarked(BytesColumn keys, int row) {
@@ -144,17 +167,21 @@ public final class PackedKeys {
 
   private static int groups(byte[] data, int from, int to) {
     int groups = 0;
-    for (int at = to - GROUP; at >= from && groups < MAX_GROUPS; at -= GROUP, groups++) {
-      if (!isHex((long) LONGS.get(data, at)) || !isHex((long) LONGS.get(data, at + Long.BYTES))) {
-        break;
-      }
+    while (groups < MAX_GROUPS && endsInGroup(data, from, to - groups * GROUP)) {
+      groups++;
     }
     return groups;
   }
 
-  /** Eight bytes are digits if spelling their values gives the same bytes back. */
-  private static boolean isHex(long bytes) {
-    return digits(values(bytes)) == bytes;
+  private static boolean endsInGroup(byte[] data, int from, int to) {
+    return to - from >= GROUP
+        && notDigits((long) LONGS.get(data, to - GROUP)) == 0
+        && notDigits((long) LONGS.get(data, to - Long.BYTES)) == 0;
+  }
+
+  /** 0 for eight digits: spelling their values gives the same bytes back. */
+  private static long notDigits(long bytes) {
+    return digits(values(bytes)) ^ bytes;
   }
 
   private static long digits(long values) {

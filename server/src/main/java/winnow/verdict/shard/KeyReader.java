@@ -149,12 +149,25 @@ record KeyReader(Store store) {
     BytesColumn keys = keys(copy.rows().readWithin(columns, from, to, CHUNK_BYTES), span);
     BytesColumn again = keys(second.rows().read(columns, from, from + keys.size()), span);
     long[] tags = KeySums.tags(hash, span.table(), again, from);
-    if (!Arrays.equals(tags, KeySums.tags(hash, span.table(), keys, from))) {
+    if (!areEqual(keys, again)) {
       LOG.error("two readings of extent {} differ: check this machine's memory", span.extent());
       throw new WinnowException(
           SqlState.UNAVAILABLE, "two readings of extent " + span.extent() + " differ");
     }
     return new Chunk(from, keys, tags);
+  }
+
+  private static boolean areEqual(BytesColumn some, BytesColumn others) {
+    int rows = some.size();
+    int[] starts = some.offsets();
+    int[] otherStarts = others.offsets();
+    int differing = 0;
+    for (int row = 1; row <= rows; row++) {
+      differing |= (starts[row] - starts[0]) ^ (otherStarts[row] - otherStarts[0]);
+    }
+    return differing == 0
+        && Arrays.equals(
+            some.data(), starts[0], starts[rows], others.data(), otherStarts[0], otherStarts[rows]);
   }
 
   /**

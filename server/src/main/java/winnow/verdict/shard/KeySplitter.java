@@ -19,7 +19,7 @@ import winnow.verdict.shard.Messages.Part;
  * several others, since its whole round waits for it. One thread at a time may call it.
  */
 final class KeySplitter {
-  private static final int PART_ROWS = 2 * KeyReader.CHUNK_ROWS;
+  private static final int PART_ROWS = KeyReader.CHUNK_ROWS;
 
   /** A slice travels in one message, which must fit in the heap of the smallest node. */
   private static final long MAX_SLICE_BYTES = 10 << 20;

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.base.row.LongColumn;
 import winnow.cluster.ledger.TimeSpan;
 
 class TimeClustersTest {
@@ -60,11 +61,7 @@ class TimeClustersTest {
 
   private static TimeSpan spanOf(long... times) {
     TimeClusters clusters = new TimeClusters();
-    for (long time : times) {
-      if (clusters.isNew(time)) {
-        clusters.add(time);
-      }
-    }
+    clusters.addAll(new LongColumn(times, null, times.length), 0, times.length);
     return clusters.span(3);
   }
 

@@ -37,7 +37,10 @@ class SummaryCheckTest {
     NO_ZONES
   }
 
-  /** Column 0 has longs with NULLs and outliers, 1 has coded texts, and 2 has distinct ones. */
+  /**
+   * Column 0 has longs with NULLs and outliers, 1 has coded texts, 2 has distinct ones, and 3 has
+   * those with a NULL and no filter.
+   */
   @ParameterizedTest
   @CsvSource({
     "0,NONE",
@@ -52,13 +55,19 @@ class SummaryCheckTest {
     "1,LOW_MAX",
     "1,EMPTY_DIRECTORY",
     "1,NO_ZONES",
-    "2,EMPTY_FILTER_PAGE"
+    "2,EMPTY_FILTER_PAGE",
+    "3,UNMARKED_NULLS"
   })
   void aSummaryThatWouldMisleadAScanIsNoticed(int column, Flaw flaw, @TempDir Path folder) {
     DiskFile file = new LocalDisk(folder).create("segment");
     ChunkWriter out = new ChunkWriter(file);
     List<Chunk> indexes =
-        new ArrayList<>(ColumnWriter.writeAll(rows(), ROWS, _ -> ColumnWriter.Role.KEY_PART, out));
+        new ArrayList<>(
+            ColumnWriter.writeAll(
+                rows(),
+                ROWS,
+                at -> at == 3 ? ColumnWriter.Role.WHOLE_KEY : ColumnWriter.Role.KEY_PART,
+                out));
     out.flush();
     ColumnReader sound =
         new ColumnReader(new ChunkReader(file, false), indexes.get(column), ROWS, _ -> {});
@@ -122,8 +131,13 @@ class SummaryCheckTest {
     boolean[] nulls = new boolean[ROWS];
     nulls[5_001] = true;
     long[] numbers = LongStream.range(0, ROWS).map(n -> n % 900 == 7 ? n << 40 : n).toArray();
+    BytesColumn distinct = texts(Integer.MAX_VALUE);
     return new Held(
-        Batch.of(new LongColumn(numbers, nulls, ROWS), texts(2000), texts(Integer.MAX_VALUE)));
+        Batch.of(
+            new LongColumn(numbers, nulls, ROWS),
+            texts(2000),
+            distinct,
+            new BytesColumn(distinct.data(), distinct.offsets(), nulls, ROWS)));
   }
 
   private static BytesColumn texts(int distinct) {
