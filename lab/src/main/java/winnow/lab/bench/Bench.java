@@ -7,6 +7,7 @@ import winnow.lab.heavy.HeavyBench;
 import winnow.lab.index.IndexBench;
 import winnow.lab.peers.Peers;
 import winnow.lab.peers.Shapes;
+import winnow.lab.runs.RunsBench;
 
 /** {@code winnow bench}. */
 @Command(
@@ -33,7 +34,8 @@ import winnow.lab.peers.Shapes;
       WaysBench.class,
       Peers.class,
       Shapes.class,
-      IndexBench.class
+      IndexBench.class,
+      RunsBench.class
     })
 public final class Bench implements Callable<Integer> {
   @Mixin WorkloadOptions workload = new WorkloadOptions();

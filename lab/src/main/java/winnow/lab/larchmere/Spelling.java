@@ -96,7 +96,7 @@ public final class Spelling {
     return text(out -> account(id, out));
   }
 
-  static String symbol(int id) {
+  public static String symbol(int id) {
     return text(out -> symbol(id, out));
   }
 

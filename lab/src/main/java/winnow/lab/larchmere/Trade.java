@@ -31,4 +31,21 @@ public final class Trade {
   public int account() {
     return account;
   }
+
+  public int day() {
+    return day;
+  }
+
+  public int symbol() {
+    return symbol;
+  }
+
+  /** Negative for a sale, as {@link #netCents} is. */
+  public long netQuantity() {
+    return buy ? quantity : -quantity;
+  }
+
+  public long netCents() {
+    return buy ? cents : -cents;
+  }
 }

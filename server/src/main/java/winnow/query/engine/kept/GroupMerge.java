@@ -3,6 +3,7 @@ package winnow.query.engine.kept;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -30,6 +31,9 @@ public final class GroupMerge {
 
   /** More rows go through the sort that can spill. */
   private static final long SORTED_AT_ONCE_BYTES = 8 << 20;
+
+  /** Finding and opening a block takes about as long as merging so many rows. */
+  static final int ROWS_WORTH_A_PIECE = 32;
 
   private final KeptLayout layout;
   private final Execution execution;
@@ -111,19 +115,36 @@ public final class GroupMerge {
 
   /** The groups of some runs within ranges of positions, in order. */
   public Batch read(List<GroupRun> runs, long[] ranges) {
+    return read(runs, (run, pieces) -> run.read(ranges, pieces), 1);
+  }
+
+  /**
+   * The groups of some of each run's rows, which are added in order.
+   *
+   * @param rowCost what the reader spent on each, in rows of a plain read
+   */
+  Batch read(List<GroupRun> runs, BiConsumer<GroupRun, List<Batch>> rowsOf, int rowCost) {
     List<Batch> pieces = new ArrayList<>();
-    int fruitful = 0;
+    List<GroupRun> fruitful = new ArrayList<>();
     for (GroupRun run : runs) {
       int before = pieces.size();
-      run.read(ranges, pieces);
-      fruitful += pieces.size() > before ? 1 : 0;
+      rowsOf.accept(run, pieces);
+      if (pieces.size() > before) {
+        fruitful.add(run);
+      }
     }
     long bytes = 0;
+    long work = 0;
     for (Batch piece : pieces) {
       bytes += piece.sizeBytes();
+      work += ROWS_WORTH_A_PIECE + (long) rowCost * piece.rows();
+    }
+    for (int i = 0; fruitful.size() > 1 && i < fruitful.size(); i++) {
+      fruitful.get(i).burden().add(work / fruitful.size());
     }
     QueryTask.footprint().add(COPIES * bytes);
-    Batch merged = fruitful > 1 ? merge(pieces) : VectorAppender.concat(pieces, layout.types());
+    Batch merged =
+        fruitful.size() > 1 ? merge(pieces) : VectorAppender.concat(pieces, layout.types());
     return runs.getFirst().span().from() == 0 ? layout.settled(merged) : merged;
   }
 

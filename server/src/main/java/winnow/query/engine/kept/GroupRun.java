@@ -1,14 +1,17 @@
 package winnow.query.engine.kept;
 
+import com.google.common.primitives.Ints;
 import io.netty.util.AbstractReferenceCounted;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Bookmark;
@@ -43,6 +46,8 @@ public final class GroupRun extends AbstractReferenceCounted {
   private final @Nullable RunFile file;
   private final boolean durable;
   private final MemoryPool.Claim memory;
+  private final Object identity = new Object();
+  private final LongAdder burden = new LongAdder();
   private volatile boolean damaged;
 
   /** A run in memory. */
@@ -113,13 +118,63 @@ public final class GroupRun extends AbstractReferenceCounted {
     return file;
   }
 
+  /** Stands for it in a key, and keeps none of it in memory. */
+  Object identity() {
+    return identity;
+  }
+
+  /** Its share of the work, in rows, that readers have had in merging it with other runs. */
+  LongAdder burden() {
+    return burden;
+  }
+
+  /** Whether thousands of its rows take little memory, if they are of its mean size. */
+  boolean isNarrow() {
+    return sizeBytes() <= BLOCK_BYTES + groups() * (BLOCK_BYTES / BLOCK_ROWS);
+  }
+
   int[] days() {
     return index.days();
   }
 
   /** Adds the rows within ascending ranges of positions. */
   void read(long[] ranges, List<Batch> into) {
-    visit(ranges, (block, _, from, to) -> into.add(block.rows(from, to)));
+    Picker picker = new Picker(into);
+    visit(ranges, picker);
+    picker.flush();
+  }
+
+  /** Takes a block's single rows together, since each piece has a cost of its own. */
+  private static final class Picker implements Visitor {
+    private final List<Batch> into;
+    private int[] picked = {};
+    private int count;
+    private @Nullable RunBlock open;
+
+    Picker(List<Batch> into) {
+      this.into = into;
+    }
+
+    @Override
+    public void visit(RunBlock block, long[] positions, int from, int to) {
+      if (block != open || to - from > 1) {
+        flush();
+        open = block;
+      }
+      if (to - from > 1) {
+        into.add(block.rows(from, to));
+      } else {
+        picked = Ints.ensureCapacity(picked, count + 1, count);
+        picked[count++] = from;
+      }
+    }
+
+    void flush() {
+      if (open != null && count > 0) {
+        open.pick(picked, count, into);
+      }
+      count = 0;
+    }
   }
 
   /** Shows the rows within ascending ranges of positions, in order. No block is read twice. */
@@ -133,6 +188,7 @@ public final class GroupRun extends AbstractReferenceCounted {
       int end = hasDayOf(from, to) ? index.blocksBelow(to) : 0;
       for (int at = Math.max(0, index.blocksBelow(from) - 1); at < end; at++) {
         if (block == null || at != opened) {
+          Effort.tick();
           opened = at;
           block = block(at);
           positions = block.positions();
@@ -151,6 +207,13 @@ public final class GroupRun extends AbstractReferenceCounted {
     int found = Arrays.binarySearch(index.days(), GroupPositions.dayOf(from));
     int next = found >= 0 ? found : ~found;
     return next < index.days().length && index.days()[next] <= GroupPositions.dayOf(to - 1);
+  }
+
+  /** How many blocks a read of positions {@code [from, to)} opens. */
+  int blocksWithin(long from, long to) {
+    return hasDayOf(from, to)
+        ? index.blocksBelow(to) - Math.max(0, index.blocksBelow(from) - 1)
+        : 0;
   }
 
   private RunBlock block(int block) {

@@ -143,6 +143,16 @@ public final class KeptLayout {
     return Typing.aggregate("count", sum.arguments(), false, sum.filter(), List.of());
   }
 
+  /** The column that counts the values of a sum which is subtracted from; -1 for any other. */
+  int countOfSum(int column) {
+    return countOfSum.getOrDefault(column, -1);
+  }
+
+  /** The column that counts a group's rows, if it {@link #subtracts}. */
+  int countOfRows() {
+    return column(ROWS);
+  }
+
   /** Whether rows can leave it. */
   public boolean subtracts() {
     return shown.mode() != Plan.Mode.WINNERS;

@@ -11,6 +11,12 @@ final class MergeChoice {
   /** A run is merged with later ones once they have this many times its groups. */
   private static final int GROWTH = 7;
 
+  /**
+   * Runs are merged sooner once they have cost readers this many times what the merge takes. So
+   * those that are read much are few, and the others are seldom rewritten.
+   */
+  private static final int BURDEN = 2;
+
   /** A smaller run costs a reader as much as one of this size. */
   private static final int LEAST_GROUPS = 64;
 
@@ -35,16 +41,19 @@ final class MergeChoice {
       long from = runs.get(first).span().from();
       long groups = 0;
       long largest = 0;
+      long burden = 0;
       int end = first;
       while (end < runs.size()
           && groups + weight(runs.get(end)) <= MOST_GROUPS
           && runs.get(end).span().to() - from <= mostNumbers) {
         groups += weight(runs.get(end));
+        burden += end > first ? runs.get(end).burden().sum() : 0;
         largest = Math.max(largest, weight(runs.get(end++)));
       }
       boolean isAllItGets = quiet || end < runs.size();
       if (end - first > 1
           && (groups >= (GROWTH + 1) * weight(runs.get(first))
+              || burden >= BURDEN * groups
               || (isAllItGets && 3 * largest <= 2 * groups))) {
         return runs.subList(first, end);
       }

@@ -1,5 +1,6 @@
 package winnow.query.engine.kept;
 
+import java.util.List;
 import winnow.base.row.Batch;
 import winnow.base.row.BatchCodec;
 import winnow.base.row.Column;
@@ -12,6 +13,9 @@ sealed interface RunBlock {
   Column column(int index);
 
   Batch rows(int from, int to);
+
+  /** The rows {@code picked[0..count)}, which ascend. They are added in order. */
+  void pick(int[] picked, int count, List<Batch> into);
 
   default long[] positions() {
     return Vectors.longs(column(0));
@@ -32,10 +36,28 @@ sealed interface RunBlock {
     public Batch rows(int from, int to) {
       return RowCopies.range(batch, from, to);
     }
+
+    @Override
+    public void pick(int[] picked, int count, List<Batch> into) {
+      into.add(RowCopies.gather(batch, picked, count));
+    }
   }
 
   /** Only what is asked for is decoded. */
   record Encoded(byte[] bytes, int start) implements RunBlock {
+    /** Decoding more rows one by one takes longer than decoding all. */
+    private static final int FEW_ROWS = 6;
+
+    @Override
+    public void pick(int[] picked, int count, List<Batch> into) {
+      if (count > FEW_ROWS) {
+        into.add(RowCopies.gather(rows(0, size()), picked, count));
+      }
+      for (int i = 0; count <= FEW_ROWS && i < count; i++) {
+        into.add(rows(picked[i], picked[i] + 1));
+      }
+    }
+
     @Override
     public int size() {
       return BatchCodec.rows(bytes, start);

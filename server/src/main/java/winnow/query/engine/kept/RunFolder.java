@@ -37,17 +37,22 @@ public final class RunFolder {
   /** No run's rows take more than this part of the memory. */
   private static final int LARGEST_PART = 8;
 
+  /** This part of the memory is set aside for the {@link TopSearch}. */
+  private static final int TOPS_PART = 4;
+
   private final Disk disk;
   private final MemoryPool memory;
   private final long keepFreeBytes;
   private final AtomicLong serials;
+  private final TopSearch tops;
   private final ReplacedRuns replaced = new ReplacedRuns();
 
-  /** The memory is for the runs' indexes, and most of what they leave for rows. */
+  /** The memory is first for the runs' indexes, and then for their rows. */
   public RunFolder(Disk disk, MemoryPool memory, long keepFreeBytes) {
     this.disk = disk;
     this.memory = memory;
     this.keepFreeBytes = keepFreeBytes;
+    tops = new TopSearch(require(memory.claim(0), memory.capacityBytes() / TOPS_PART).heldBytes());
     deleteAll(DRAFT);
     serials =
         new AtomicLong(
@@ -74,6 +79,10 @@ public final class RunFolder {
 
   public void deleteAll(String name) {
     pathsOf(name).forEach(disk::delete);
+  }
+
+  public TopSearch tops() {
+    return tops;
   }
 
   ReplacedRuns replaced() {
@@ -130,9 +139,9 @@ public final class RunFolder {
     }
   }
 
-  /** For what can be done without. It leaves a quarter of the memory to indexes. */
+  /** For what can be done without. It leaves an eighth of the memory to new indexes. */
   private boolean reserveSpare(MemoryPool.Claim claim, long bytes) {
-    return reserve(claim, bytes, memory.capacityBytes() / 4 * 3);
+    return reserve(claim, bytes, memory.capacityBytes() / 8 * 7);
   }
 
   private boolean reserve(MemoryPool.Claim claim, long bytes, long ceilingBytes) {

@@ -1,0 +1,29 @@
+package winnow.query.engine.kept;
+
+import java.util.PriorityQueue;
+
+/** The highest few of the scores that it is given. */
+final class HighestScores {
+  private final int count;
+  private final PriorityQueue<Long> highest = new PriorityQueue<>();
+  private long least = TopOrder.NO_GROUP + 1;
+
+  HighestScores(int count) {
+    this.count = count;
+  }
+
+  void add(long score) {
+    if (score > least) {
+      highest.add(score);
+      if (highest.size() > count) {
+        highest.remove();
+      }
+      least = highest.size() == count ? highest.element() : least;
+    }
+  }
+
+  /** The last of them, or the lowest score while they are too few. */
+  long least() {
+    return least;
+  }
+}
