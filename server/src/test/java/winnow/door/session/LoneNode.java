@@ -51,6 +51,7 @@ import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.door.pgwire.PgServer;
 import winnow.door.session.definition.Subscription;
 import winnow.door.session.socket.Door;
+import winnow.query.engine.KeptWinners;
 import winnow.query.engine.QueryEngine;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.Reservation;
@@ -73,6 +74,11 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
     @Override
     public List<Type> parameters() {
       return List.of();
+    }
+
+    @Override
+    public KeptWinners keptWinners() {
+      return new KeptWinners(tables, false);
     }
 
     @Override
