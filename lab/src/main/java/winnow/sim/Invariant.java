@@ -40,6 +40,10 @@ enum Invariant {
   CLOSED_STAYS_CLOSED,
   /** Once faults end, the keys of closed and expired days leave the ledger, disks and index. */
   SPENT_KEYS_GO,
+  /** What a keeper answers at a watermark is what a scan gives there, and hides no error. */
+  PROJECTION_EQUALS_SCAN,
+  /** Once faults end, every keeper of a projection answers. */
+  KEEPERS_RECOVER,
   /** No committed verdict is ever outvoted. */
   NO_ALARM,
   /** Clients see only errors that say what to do. */

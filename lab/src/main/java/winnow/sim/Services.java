@@ -13,12 +13,19 @@ import winnow.rows.repair.Repair;
 import winnow.verdict.shard.KeyLookup;
 
 /** A simulated node: the real data path and the real reads, without SQL or front doors. */
-record Services(Ingest ingest, KeyLookup lookup, Repair repair, RunningReads running, Reads reads) {
+record Services(
+    Ingest ingest,
+    KeyLookup lookup,
+    Repair repair,
+    RunningReads running,
+    Reads reads,
+    Workspace workspace) {
   static Services start(Host host, Ledger ledger) {
     DataPath data = DataPath.start(host, ledger);
     RunningReads running = new RunningReads();
     running.serve(host.network());
     Activation.start(host, ledger, data.disk()::works);
+    Workspace workspace = new Workspace(host);
     return new Services(
         data.ingest(),
         data.lookup(),
@@ -29,7 +36,8 @@ record Services(Ingest ingest, KeyLookup lookup, Repair repair, RunningReads run
             ledger,
             data.store(),
             data.lookup(),
-            new Workspace(host),
-            new ReaderCores(host, ledger)));
+            workspace,
+            new ReaderCores(host, ledger)),
+        workspace);
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Settings;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.plan.Plan;
 import winnow.rows.repair.Redundancy;
@@ -34,7 +35,14 @@ final class Simulation {
    */
   static final long FIRST_AMENDING_SEED = 500_000;
 
+  /** From this seed on, a table with projections takes the place of those two. */
+  static final long FIRST_PROJECTING_SEED = 3_000_000;
+
   private static final long STORM_MILLIS = 6_000;
+
+  /** Long enough for recent runs to become files. */
+  private static final long PROJECTING_STORM_MILLIS = 15_000;
+
   private static final long LAST_FAULT_ENDS_MILLIS = 6_000;
   private static final long RECOVERY_MILLIS = 120_000;
 
@@ -46,6 +54,7 @@ final class Simulation {
   private final @Nullable ExpiringClients expiring;
   private final @Nullable ClosingClients closing;
   private final @Nullable AmendingClients amending;
+  private @Nullable ProjectingClients projecting;
   private boolean storming = true;
 
   Simulation(long seed) {
@@ -55,11 +64,7 @@ final class Simulation {
   /** With 0 nodes the seed chooses a small cluster. */
   Simulation(long seed, int nodes) {
     random = new SplittableRandom(seed);
-    world =
-        new World(
-            random.nextLong(),
-            settings(seed),
-            (host, ledger) -> services.put(host, Services.start(host, ledger)));
+    world = new World(random.nextLong(), settings(seed), this::startServices);
     Requests requests = new Requests(world, services, outcomes);
     world.addNodes(nodes > 0 ? nodes : oneOf(1, 2, 3, 3, 3, 4, 5, 5, 5, 7));
     world.consensus().observe((_, state) -> checkNoAlarm(state));
@@ -68,8 +73,23 @@ final class Simulation {
         seed < FIRST_EXPIRING_SEED && seed % FIRST_ARCHIVING_SEED >= FIRST_AMENDING_SEED
             ? new AmendingClients(requests)
             : null;
-    expiring = seed >= FIRST_EXPIRING_SEED ? new ExpiringClients(requests) : null;
-    closing = seed >= FIRST_CLOSING_SEED ? new ClosingClients(requests) : null;
+    boolean projects = seed >= FIRST_PROJECTING_SEED;
+    expiring = seed >= FIRST_EXPIRING_SEED && !projects ? new ExpiringClients(requests) : null;
+    closing = seed >= FIRST_CLOSING_SEED && !projects ? new ClosingClients(requests) : null;
+    if (projects) {
+      projecting = new ProjectingClients(requests);
+      for (SimNode node : world.nodes()) {
+        projecting.keepOn(node.host(), node.ledger(), requests.on(node));
+      }
+    }
+  }
+
+  private void startServices(SimHost host, Ledger ledger) {
+    Services started = Services.start(host, ledger);
+    services.put(host, started);
+    if (projecting != null) {
+      projecting.keepOn(host, ledger, started);
+    }
   }
 
   /** Throws AssertionError if an invariant breaks. Otherwise counts what happened. */
@@ -90,7 +110,12 @@ final class Simulation {
       repeat(60, amending::write);
       repeat(100, amending::read);
     }
-    world.runFor(STORM_MILLIS);
+    if (projecting != null) {
+      repeat(60, projecting::write);
+      repeat(oneOf(30, 100, 4_000), projecting::read);
+      repeat(oneOf(1_000, 10_000), projecting::harmKeeper);
+    }
+    world.runFor(projecting == null ? STORM_MILLIS : PROJECTING_STORM_MILLIS);
     storming = false;
     world.runFor(LAST_FAULT_ENDS_MILLIS);
     nemesis.relent();
@@ -106,6 +131,9 @@ final class Simulation {
       reviewLatest(amending);
       loseTheIndex();
       reviewLatest(amending);
+    }
+    if (projecting != null) {
+      await(projecting::unanswered, Invariant.KEEPERS_RECOVER);
     }
     outcomes.put("events", (int) world.events());
     return outcomes;
@@ -245,6 +273,9 @@ final class Simulation {
     if (seed >= FIRST_EXPIRING_SEED) {
       texts.put("expiry.graceMillis", String.valueOf(oneOf(0, 1_500)));
       texts.put("store.volumeSegments", String.valueOf(oneOf(2, 1_024)));
+    }
+    if (seed >= FIRST_PROJECTING_SEED) {
+      texts.put("projection.runRows", String.valueOf(oneOf(400, 4_000, 4 << 20)));
     }
     return new Settings(texts);
   }

@@ -52,6 +52,16 @@ class SimulationTest {
   }
 
   @Test
+  void projectionsEqualTheScanWhileTheirKeepersFail() {
+    Map<String, Long> totals = new ConcurrentSkipListMap<>();
+    int threads = Runtime.getRuntime().availableProcessors();
+    assertThat(Simulate.run(Simulation.FIRST_PROJECTING_SEED, 24, 0, threads, totals)).isEmpty();
+    assertThat(totals.get("projection of WINNERS answered")).isGreaterThan(500);
+    assertThat(totals.get("projection of LATEST answered")).isGreaterThan(300);
+    assertThat(totals.get("keepers harmed")).isGreaterThan(50);
+  }
+
+  @Test
   void everyInvariantHoldsWhileSegmentsAreArchived() {
     int threads = Runtime.getRuntime().availableProcessors();
     assertThat(

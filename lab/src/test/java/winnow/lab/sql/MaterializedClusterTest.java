@@ -128,24 +128,6 @@ class MaterializedClusterTest {
   }
 
   @Test
-  void aLargeAggregateThatIsOftenAskedForIsKeptWithoutAView(@TempDir Path dir) throws Exception {
-    String rows = "INSERT INTO t SELECT i, i %% 400000 FROM generate_series(%d, %d) i";
-    String query =
-        "SELECT n, count(*) FROM (SELECT account, count(*) n FROM t GROUP BY 1) g GROUP BY 1";
-    try (ProcessCluster cluster = ProcessCluster.start(dir, 1);
-        Connection db = cluster.connect(0)) {
-      execute(db, "CREATE TABLE t (id int PRIMARY KEY, account int)");
-      execute(db, rows.formatted(1, 1_200_000));
-      for (int tries = 0; tries < 100 && !KeptViews.answer(db, query); tries++) {
-        assertThat(rows(db, query)).containsExactly("3|400000");
-      }
-      execute(db, rows.formatted(1_200_000, 1_200_005));
-      assertThat(rows(db, query)).containsExactlyInAnyOrder("3|399995", "4|5");
-      assertThat(KeptViews.answer(db, query)).isTrue();
-    }
-  }
-
-  @Test
   void aViewThatABadRowHeldUpCatchesUpOverMillionsOfRows(@TempDir Path dir) throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, 1);
         Connection db = cluster.connect(0)) {

@@ -60,6 +60,7 @@ public enum Setting {
   ORDER_CUT_MILLIS("order.cutMillis"),
   ORDER_PACE_MILLIS("order.paceMillis"),
   ORDER_WINDOW_ROWS("order.windowRows", 200_000),
+  PROJECTION_RUN_ROWS("projection.runRows", 4 << 20),
   QUERY_CACHE_BYTES("query.cacheBytes"),
   QUERY_FEW_GROUPS("query.fewGroups", 1 << 19),
   READ_DIRECT_NODES("read.directNodes", 24),

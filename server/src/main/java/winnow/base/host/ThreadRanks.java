@@ -41,6 +41,7 @@ public final class ThreadRanks {
           Map.entry("bulk", CLIENTS),
           Map.entry("read", CLIENTS),
           Map.entry("scan", CLIENTS),
+          Map.entry("keep", CLIENTS),
           Map.entry("exchange", CLIENTS),
           Map.entry("freeze", UPKEEP),
           Map.entry("repair", UPKEEP),

@@ -5,6 +5,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import winnow.base.row.Batch;
 import winnow.base.row.Type;
+import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Datum;
@@ -37,7 +38,8 @@ final class DeepLimit {
                   .map(filter -> Typing.aggregate("count", List.of(), false, filter, List.of()))
                   .toList(),
               Plan.Phase.PARTIAL);
-      Batch row = Pulled.all(query.run(counts.as(Plan.Phase.FINAL, seal.apply(counts)))).getFirst();
+      Batch row =
+          Streams.all(query.run(counts.as(Plan.Phase.FINAL, seal.apply(counts)))).getFirst();
       long all = Vectors.longs(row.column(0))[0];
       long skipped = all - Vectors.longs(row.column(1))[0];
       if (skipped <= offset

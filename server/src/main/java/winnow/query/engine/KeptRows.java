@@ -160,7 +160,7 @@ final class KeptRows implements Batches {
   private boolean openAtKeeper(boolean mayMove) {
     GroupMessages.Open open =
         new GroupMessages.Open(
-            GroupKeepers.nameOf(asked.view.layout(), 0, query.state(), query.watermark()),
+            GroupKeepers.nameOf(asked.view.layout(), 0, 1, query.state()),
             mayMove,
             asked.wanted.from(reached),
             asked.onKeys,

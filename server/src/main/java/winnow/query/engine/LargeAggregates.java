@@ -29,7 +29,7 @@ final class LargeAggregates {
   LargeAggregates(Host host) {
     seen =
         PlanCaches.<Plan>ofHints(host, plan -> 3 * PlanWeight.of(plan))
-            .expireAfterWrite(Duration.ofMillis(CachedGroups.IDLE_MILLIS))
+            .expireAfterWrite(Duration.ofMinutes(10))
             .build();
   }
 
@@ -45,7 +45,7 @@ final class LargeAggregates {
     }
     KeptLayout layout = new KeptLayout(ViewLayouts.NO_VIEW, kept, query.zone());
     List<Integer> keeper =
-        GroupKeepers.of(query.state().cluster(), layout.name(0).hashCode(), 0).stream()
+        GroupKeepers.of(query.state().cluster(), layout.name().hashCode(), 0).stream()
             .limit(1)
             .toList();
     seen.put(whole, new ViewLayouts.Entry(ViewLayouts.NO_VIEW, layout, 1, keeper));

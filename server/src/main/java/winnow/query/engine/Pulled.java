@@ -1,13 +1,10 @@
 package winnow.query.engine;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
-import winnow.query.exec.Streams;
-import winnow.query.exec.memory.Footprint;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.Vectors;
@@ -38,21 +35,6 @@ final class Pulled implements Batches {
         bytes += Vectors.heapBytes(batch);
       }
     }
-  }
-
-  /** For rows that are used at once, and so count as the thread's values in hand. */
-  static List<Batch> all(Batches stream) {
-    List<Batch> all = new ArrayList<>();
-    Footprint footprint = QueryTask.footprint();
-    footprint.hold(
-        () ->
-            Streams.drain(
-                stream,
-                batch -> {
-                  footprint.add(Vectors.heapBytes(batch));
-                  all.add(batch);
-                }));
-    return all;
   }
 
   /** Whether the start is all there is. */

@@ -30,6 +30,8 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.RunningReads;
 import winnow.cluster.time.Stamps;
 import winnow.door.session.Prepared;
+import winnow.query.engine.kept.GroupKeepers;
+import winnow.query.engine.kept.GroupServer;
 import winnow.query.engine.kept.ViewLayouts;
 import winnow.query.engine.learn.Learning;
 import winnow.query.exchange.Exchanges;
@@ -184,7 +186,13 @@ public final class Queries implements QueryEngine {
                     Collectors.toMap(
                         table -> table.schema() + "." + table.name(), table -> table)));
     shared.running().serve(host.network());
-    GroupServer.start(host, shared);
+    GroupServer.start(
+        host,
+        ledger,
+        reads,
+        workspace,
+        shared.views()::byTable,
+        () -> GroupKeepers.unplanned(ledger, shared.views().failures()));
     shared.learning().start(new TableSampler(host, shared));
     return new Queries(shared, exchanges, ledger, PlanCaches.bytesForPlans(host));
   }

@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Type;
+import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.VectorAppender;
 import winnow.query.exec.vector.Vectors;
@@ -48,7 +49,7 @@ record Sample(Batch keys, long population) {
             .toList();
     Plan drawn = lowest.apply(seal.apply(lowest.apply(new Plan.Project(open.input(), outputs))));
     Batch sample =
-        VectorAppender.concat(Pulled.all(query.run(new Plan.Sort(drawn, order))), drawn.types());
+        VectorAppender.concat(Streams.all(query.run(new Plan.Sort(drawn, order))), drawn.types());
     long[] draws = Vectors.longs(sample.column(width));
     double highest =
         IntStream.range(0, sample.rows())

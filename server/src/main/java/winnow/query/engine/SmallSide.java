@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exec.JoinFanOut;
+import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.AggregateCall;
@@ -118,7 +119,7 @@ record SmallSide(Query query, Plan.Join join, boolean isLeft, List<Batch> rows) 
   }
 
   private List<Batch> run(Plan overRows) {
-    return Pulled.all(stream(overRows));
+    return Streams.all(stream(overRows));
   }
 
   private Batches stream(Plan overRows) {

@@ -333,7 +333,7 @@ final class TopGroups {
 
   private List<Batch> finish(Batches states) {
     Plan merged = aggregate.as(Plan.Phase.FINAL, new Plan.Input(0, partial.types()));
-    return Pulled.all(query.execution().run(replaceAggregate(top, merged), _ -> states));
+    return Streams.all(query.execution().run(replaceAggregate(top, merged), _ -> states));
   }
 
   private Plan replaceAggregate(Plan plan, Plan merged) {

@@ -11,6 +11,7 @@ import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
+import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Decimals;
 import winnow.query.exec.vector.VectorAppender;
@@ -92,6 +93,6 @@ record WholeKeys(Query query, Plan side, List<Batch> rows, List<Expr> known) {
             List.of(),
             Plan.Phase.COMPLETE);
     return VectorAppender.concat(
-        Pulled.all(query.execution().run(plan, _ -> Batches.of(rows))), plan.types());
+        Streams.all(query.execution().run(plan, _ -> Batches.of(rows))), plan.types());
   }
 }

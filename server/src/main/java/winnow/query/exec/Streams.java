@@ -1,5 +1,6 @@
 package winnow.query.exec;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Effort;
+import winnow.query.exec.memory.Footprint;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.RowWidths;
 import winnow.query.exec.vector.Vectors;
 
@@ -36,6 +39,21 @@ public final class Streams {
         }
       }
     }
+  }
+
+  /** For rows that are used at once, and so count as the thread's values in hand. */
+  public static List<Batch> all(Batches stream) {
+    List<Batch> all = new ArrayList<>();
+    Footprint footprint = QueryTask.footprint();
+    footprint.hold(
+        () ->
+            drain(
+                stream,
+                batch -> {
+                  footprint.add(Vectors.heapBytes(batch));
+                  all.add(batch);
+                }));
+    return all;
   }
 
   /** Changes each batch, and leaves out those that become empty. */

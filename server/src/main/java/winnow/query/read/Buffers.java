@@ -1,6 +1,7 @@
 package winnow.query.read;
 
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * The memory of a coordinator's pages, for the reads' loop. When those that have arrived use it up,
@@ -13,6 +14,7 @@ final class Buffers {
   private static final int MAX_GROUP_PAGE_BYTES = 16 << 20;
   private static final int USUAL_GROUP_PAGE_BYTES = 2 << 20;
   private static final int USUAL_GROUP_BYTES = 32;
+  private static final int USUAL_VALUE_BYTES = 16;
   private static final int PAGES_IN_BUDGET = 8;
 
   private final long budgetBytes;
@@ -85,14 +87,20 @@ final class Buffers {
   /**
    * Pages of rows start small, since many readers want only the first few. Pages of groups start
    * large, since each one repeats the common groups. So do those for which a join's table is built
-   * anew.
+   * anew. A read that is taken whole starts with what its rows are likely to need.
    */
-  int pageBytes(int turn, Fragment fragment) {
+  int pageBytes(int turn, Fragment fragment, List<ReadPiece> pieces) {
     int steps = fragment.inputs().isEmpty() ? Math.min(turn, 3) : 3;
+    long likelyBytes =
+        fragment.isTakenWhole()
+            ? pieces.stream().mapToLong(ReadPiece::rows).sum()
+                * fragment.scan().columns().size()
+                * USUAL_VALUE_BYTES
+            : 0;
     int wanted =
         fragment.aggregates()
             ? MAX_GROUP_PAGE_BYTES
-            : Math.min(rowPageBytes, FIRST_PAGE_BYTES << (2 * steps));
+            : (int) Math.min(rowPageBytes, Math.max(likelyBytes, FIRST_PAGE_BYTES << (2 * steps)));
     long free = budgetBytes - heldBytes - expectedBytes / 2;
     return Math.clamp(free / PAGES_IN_BUDGET, FIRST_PAGE_BYTES, wanted);
   }

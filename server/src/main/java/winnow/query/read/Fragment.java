@@ -2,6 +2,7 @@ package winnow.query.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -28,6 +29,12 @@ public record Fragment(
     Plan plan, Bindings bindings, List<List<Batch>> inputs, @Nullable Sketch sketch) {
   /** A setting that asks for statistics which cost more than the answer needs. */
   public static final String ANALYZE = "winnow.analyze";
+
+  private static final String WHOLE = "winnow.whole";
+
+  /** The settings of a read whose rows many wait for, and that takes all of them at once. */
+  public static final Map<String, String> STEP =
+      Map.of(Priority.SETTING, Priority.HIGH.word(), WHOLE, "on");
 
   public Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs) {
     this(plan, bindings, inputs, null);
@@ -87,6 +94,10 @@ public record Fragment(
 
   boolean aggregates() {
     return plan instanceof Plan.Aggregate || sketch != null;
+  }
+
+  boolean isTakenWhole() {
+    return bindings.settings().containsKey(WHOLE);
   }
 
   boolean isOneGroup() {

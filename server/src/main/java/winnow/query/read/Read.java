@@ -334,7 +334,8 @@ public final class Read implements AutoCloseable {
             ? shared.sizes().expectedBytes(fragment)
             : Integer.MAX_VALUE;
     int pageBytes =
-        Math.min(buffers.pageBytes(attempt.turn, fragment), PageSizes.allowedBytes(usualBytes));
+        Math.min(
+            buffers.pageBytes(attempt.turn, fragment, pieces), PageSizes.allowedBytes(usualBytes));
     // Many holders are asked at once, and their wide pages would fill the heap as they arrive.
     boolean takesWide = permitted || fragment.sketch() != null || !attempt.relayed.isEmpty();
     ScanRequest request =

@@ -64,6 +64,12 @@ public final class Reads {
     }
   }
 
+  /** Picks superseded rows, on the reads' loop. */
+  public interface WantedRows {
+    /** The cause is the number of the row whose arrival superseded it. */
+    boolean include(long seq, long cause);
+  }
+
   private final Shared shared;
   private final Holder holder;
   private final KeyLookup keys;
@@ -118,17 +124,17 @@ public final class Reads {
   }
 
   /**
-   * The unexpired rows below one number that were superseded from a second up to a third, which is
-   * at most the state's. There are no more of them than numbers in between.
+   * Some of the unexpired rows that were superseded from one number up to another, which is at most
+   * the state's. There are no more of them than numbers in between.
    */
   public CompletableFuture<ReadPlan> superseded(
-      LedgerState state, long table, long below, long from, long until) {
+      LedgerState state, long table, long from, long until, WantedRows wanted) {
     long floor = state.catalog().floorOf(table).at(until);
     Map<Long, RoaringBitmap> offsets = new TreeMap<>();
     Consumer<Supersessions> take =
         part -> {
           for (int i = 0; i < part.size(); i++) {
-            if (floor <= part.seqs()[i] && part.seqs()[i] < below) {
+            if (floor <= part.seqs()[i] && wanted.include(part.seqs()[i], part.causes()[i])) {
               offsets
                   .computeIfAbsent(part.extents()[i], _ -> new RoaringBitmap())
                   .add(part.offsets()[i]);
@@ -144,7 +150,7 @@ public final class Reads {
   /** Those that a read at the first of two watermarks showed. */
   public CompletableFuture<ReadPlan> superseded(
       LedgerState state, long table, long from, long until) {
-    return superseded(state, table, from, from, until);
+    return superseded(state, table, from, until, (seq, _) -> seq < from);
   }
 
   public RowFetch rowFetch() {

@@ -6,8 +6,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import winnow.base.row.SqlState;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.View;
@@ -49,11 +53,30 @@ public final class GroupKeepers {
     return line.stream().limit(COPIES).map(Member::id).toList();
   }
 
-  /** What a slice is kept under, for a read at this watermark. */
-  public static String nameOf(KeptLayout layout, int slice, LedgerState state, long watermark) {
-    String name =
-        layout.name(state.catalog().floorOf(layout.shown().table()).at(watermark)) + "_" + slice;
+  /** What a slice is kept under. */
+  public static String nameOf(KeptLayout layout, int slice, int slices, LedgerState state) {
+    String name = layout.name() + "_" + slice + "of" + slices;
     return layout.subtracts() ? name + "_" + state.barriers().outvotedAt() : name;
+  }
+
+  /** This node's copies of the views that cannot be planned, given the reasons by their ids. */
+  public static Stream<GroupMessages.ViewCopy> unplanned(
+      Ledger ledger, Map<Long, SqlState> failures) {
+    LedgerState state = ledger.state();
+    return failures.keySet().stream()
+        .flatMap(id -> Stream.ofNullable(state.catalog().views().get(id)))
+        .filter(view -> of(state, view).contains(ledger.self()))
+        .map(
+            view ->
+                new GroupMessages.ViewCopy(
+                    view.id(),
+                    ledger.self(),
+                    0,
+                    0,
+                    0,
+                    Objects.requireNonNull(failures.get(view.id())).code(),
+                    0,
+                    0));
   }
 
   /** Those of a view's first slice, even if the view cannot be planned. */

@@ -68,6 +68,42 @@ public final class GroupMessages {
     }
   }
 
+  /**
+   * Asks another keeper for the runs of a slice that this one lacks.
+   *
+   * @param ledgerIndex an entry that the giver applies first
+   * @param begun a run of which the asker has the rows before {@code position}
+   */
+  public record Copy(
+      String name,
+      long ledgerIndex,
+      List<GroupRun.Span> had,
+      GroupRun.@Nullable Span begun,
+      long position)
+      implements Request<Copied> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+
+    @Override
+    public boolean goesStraight() {
+      return true;
+    }
+  }
+
+  /**
+   * The first of those runs, from the oldest on. Only the last piece may end before its run does.
+   *
+   * @param ledgerIndex an entry that all their bookmarks lie before
+   * @param isCutShort whether more is lacking
+   * @param isSound false if the giver's last work on the slice has failed
+   */
+  public record Copied(long ledgerIndex, List<Piece> pieces, boolean isCutShort, boolean isSound) {}
+
+  /** A run's rows at positions {@code [from, to)}. */
+  public record Piece(GroupRun.Span span, boolean durable, long from, long to, List<Batch> rows) {}
+
   /** Asks what a node keeps of materialized views. */
   public record Measure() implements Request<Measured> {
     @Override
@@ -83,7 +119,15 @@ public final class GroupMessages {
    *
    * @param watermark 0 until the view is made
    * @param error the SQLSTATE of the last step, if that failed. Its message could show a row.
+   * @param cpuMicros what this process has spent on its runs, apart from reading them
    */
   public record ViewCopy(
-      long view, int node, long watermark, long storedRows, long bytes, String error) {}
+      long view,
+      int node,
+      long watermark,
+      long storedRows,
+      long bytes,
+      String error,
+      int slice,
+      long cpuMicros) {}
 }

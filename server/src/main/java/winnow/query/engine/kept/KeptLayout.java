@@ -193,9 +193,9 @@ public final class KeptLayout {
     return zone == null || zone.equals(other.normalized().getId());
   }
 
-  /** Equal just for those that store the same of a table's rows from this floor on. */
-  public String name(long floor) {
-    return digest + "_" + floor;
+  /** Equal just for those that store the same of a table's rows. */
+  public String name() {
+    return digest;
   }
 
   private int column(AggregateCall call) {

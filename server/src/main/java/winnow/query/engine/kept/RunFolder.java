@@ -107,6 +107,13 @@ public final class RunFolder {
         : hold(span, rows);
   }
 
+  /** The same in a file without a name, so that it takes no memory from the runs that are read. */
+  GroupRun spill(GroupRun.Span span, Batches rows) {
+    try (Batches blocks = GroupRun.blocksOf(rows)) {
+      return writeFile(null, span, blocks);
+    }
+  }
+
   GroupRun writeDurably(String name, GroupRun.Span span, Batches rows) {
     try (Batches blocks = GroupRun.blocksOf(rows)) {
       return writeFile(name, span, blocks);

@@ -1,0 +1,291 @@
+package winnow.query.engine.kept;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import winnow.base.host.DiskRoom;
+import winnow.base.host.HeapShare;
+import winnow.base.host.Host;
+import winnow.base.host.Loop;
+import winnow.base.host.MemoryPool;
+import winnow.base.host.Network;
+import winnow.base.host.Setting;
+import winnow.base.row.Batch;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.exec.Execution;
+import winnow.query.exec.Streams;
+import winnow.query.exec.Workspace;
+import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Bindings;
+import winnow.query.plan.Expr;
+import winnow.query.read.Reads;
+import winnow.query.schedule.Priority;
+
+/** A node's part in keeping projections: it answers coordinators and other keepers. */
+public final class GroupServer {
+  /** A read that is not used for so long is closed. Its coordinator can open another. */
+  private static final long IDLE_MILLIS = 60_000;
+
+  private static final long LEDGER_WAIT_MILLIS = 2000;
+  private static final int GAPS_AT_ONCE = 4;
+
+  /** A gap of {@code latest} is filled for a reader if it has at most so many numbers. */
+  private static final long SHORT_GAP_NUMBERS = 100_000;
+
+  /**
+   * Or if the table has this many times as many rows. A new row of {@code latest} costs as much as
+   * the scan of one row, or of about 300 if it amends one far from the others. This lies between,
+   * so the wrong choice is at most about twenty times as slow.
+   */
+  private static final int ROWS_SCANNED_PER_ROW_BEHIND = 16;
+
+  /** The class of the errors that a row's values cause, and so meet every keeper alike. */
+  private static final String DATA_ERRORS = "22";
+
+  private record OpenRead(
+      KeptLayout layout, RunStack.Pinned pinned, GroupMessages.Open asked, long[] ranges) {}
+
+  private record Used(OpenRead read, long millis) {}
+
+  private final Keeper keeper;
+  private final Steps steps;
+  private final GroupKeeping keeping;
+  private final Places gaps;
+  private final Counter opened;
+  private final Counter filled;
+  private final Map<Long, Used> reads = new TreeMap<>();
+
+  /** It starts at random, so that no read of an earlier process is taken for one of these. */
+  private long lastRead;
+
+  private GroupServer(Keeper keeper, Supplier<Map<Long, List<ViewLayouts.Entry>>> projections) {
+    this.keeper = keeper;
+    steps = new Steps(keeper);
+    keeping = new GroupKeeping(keeper, projections, steps);
+    gaps = new Places(GAPS_AT_ONCE, _ -> keeper.loop());
+    opened = keeper.host().meters().counter("winnow.query.groups.reads");
+    filled = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "gap");
+    lastRead = keeper.host().random().nextLong();
+  }
+
+  /**
+   * Starts keeping the slices that fall to this node.
+   *
+   * @param projections those of the newest state by their tables, as the same map until one changes
+   * @param unplanned what this node has to say of those that it would keep if it could plan them
+   */
+  public static void start(
+      Host host,
+      Ledger ledger,
+      Reads reads,
+      Workspace workspace,
+      Supplier<Map<Long, List<ViewLayouts.Entry>>> projections,
+      Supplier<Stream<GroupMessages.ViewCopy>> unplanned) {
+    Loop loop = host.loop("keep");
+    RunFolder folder =
+        new RunFolder(
+            host.disk(),
+            new MemoryPool(HeapShare.KEPT_GROUPS.of(host)),
+            DiskRoom.keptFromQueries(host.disk(), host.settings()));
+    GroupServer server =
+        new GroupServer(
+            new Keeper(
+                host,
+                ledger,
+                loop,
+                reads,
+                workspace,
+                new KeeperWork(host, workspace),
+                folder,
+                host.settings().getInt(Setting.PROJECTION_RUN_ROWS)),
+            projections);
+    Network network = host.network();
+    network.serve(GroupMessages.Open.class, loop, (_, open) -> server.open(open));
+    network.serve(GroupMessages.Fetch.class, loop, (_, fetch) -> server.fetch(fetch));
+    network.serve(GroupMessages.Copy.class, loop, (_, copy) -> server.give(copy));
+    network.serve(
+        GroupMessages.Measure.class,
+        loop,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new GroupMessages.Measured(
+                    Stream.concat(server.keeping.describe().stream(), unplanned.get()).toList())));
+    network.listen(GroupMessages.Close.class, loop, (_, close) -> server.close(close.read()));
+    loop.every(IDLE_MILLIS, server::closeIdle);
+    server.keeping.start();
+  }
+
+  private KeptSlice find(String name) {
+    KeptSlice slice = keeping.find(name);
+    if (slice == null) {
+      throw refusal("this node does not keep those groups");
+    }
+    return slice;
+  }
+
+  private static WinnowException refusal(String reason) {
+    return new WinnowException(SqlState.UNAVAILABLE, reason);
+  }
+
+  private CompletableFuture<GroupMessages.Copied> give(GroupMessages.Copy copy) {
+    return keeper
+        .ledger()
+        .await(state -> state.index() >= copy.ledgerIndex(), LEDGER_WAIT_MILLIS)
+        .thenComposeAsync(_ -> RunCopy.give(keeper, find(copy.name()), copy), keeper.loop());
+  }
+
+  private CompletableFuture<GroupMessages.Opened> open(GroupMessages.Open open) {
+    Bindings bindings = open.page().bindings();
+    WantedGroups wanted = open.wanted();
+    if (wanted == null) {
+      throw refusal("this node keeps no groups for an earlier release");
+    } else if (keeper.ledger().state().watermark() < bindings.watermark()) {
+      return keeper
+          .ledger()
+          .await(state -> state.watermark() >= bindings.watermark(), LEDGER_WAIT_MILLIS)
+          .thenComposeAsync(_ -> open(open), keeper.loop());
+    }
+    KeptSlice slice = find(open.name());
+    return pin(slice, bindings, open.onKeys())
+        .thenCompose(
+            pinned ->
+                keeper
+                    .work()
+                    .submit(
+                        KeeperWork.Sort.PAGE,
+                        bindings,
+                        execution -> {
+                          opened.increment();
+                          long[] ranges = wanted.ranges(pinned.runs());
+                          return begin(new OpenRead(slice.layout, pinned, open, ranges), execution);
+                        })
+                    .thenCompose(answer -> answer)
+                    .whenComplete((_, _) -> pinned.close()));
+  }
+
+  /** Runs that add up to the groups which pass a condition, at exactly the reader's watermark. */
+  private CompletableFuture<RunStack.Pinned> pin(KeptSlice slice, Bindings reader, Expr onKeys) {
+    LedgerState state = keeper.ledger().state();
+    long watermark = reader.watermark();
+    slice.askedMillis = keeper.nowMillis();
+    if (!slice.isMade()) {
+      throw refusal("these groups are still being made");
+    }
+    boolean isThere = slice.startsRight(state, watermark) && slice.stack.end() >= watermark;
+    if (isThere || slice.error() != null) {
+      steps.noteRead(slice, watermark);
+      return pinAsItIs(slice, reader, onKeys);
+    } else if (!slice.isNear(watermark)
+        || slice.startAt(state, watermark) != slice.startAt(state, state.watermark())) {
+      throw refusal("these groups are too far from that watermark");
+    }
+    steps.noteRead(slice, watermark);
+    CompletableFuture<Boolean> reached = slice.await(watermark);
+    steps.advance(false);
+    return reached.thenCompose(_ -> pinAsItIs(slice, reader, onKeys));
+  }
+
+  /** The rows after the last run that ends in time become a run for this reader alone. */
+  private CompletableFuture<RunStack.Pinned> pinAsItIs(
+      KeptSlice slice, Bindings reader, Expr onKeys) {
+    LedgerState state = keeper.ledger().state();
+    long watermark = reader.watermark();
+    long start = slice.startAt(state, watermark);
+    RunStack.Pinned kept = slice.stack.pin(watermark);
+    boolean startsRight = !kept.runs().isEmpty() && kept.runs().getFirst().span().from() == start;
+    if (startsRight && kept.watermark() == watermark) {
+      return CompletableFuture.completedFuture(kept);
+    } else if (!startsRight || !isWorthFilling(slice, state, kept.watermark(), watermark)) {
+      kept.close();
+      throw refusal("the groups at this watermark are not kept");
+    }
+    filled.increment();
+    LongStep step =
+        new LongStep(keeper, slice, state, KeeperWork.Sort.PAGE, Priority.of(reader.settings()));
+    return gaps.run(() -> step.gap(kept.watermark(), watermark, onKeys))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                kept.close();
+              }
+            })
+        .thenApply(kept::with);
+  }
+
+  /** A keeper that is behind for a reason of its own leaves the reader to another. */
+  private static boolean isWorthFilling(KeptSlice slice, LedgerState state, long from, long to) {
+    SqlState error = slice.error();
+    long rows = state.extents().sumsOf(slice.table()).rows();
+    return (to <= slice.stack.end() || (error != null && error.code().startsWith(DATA_ERRORS)))
+        && (!slice.layout.subtracts()
+            || to - from <= Math.max(SHORT_GAP_NUMBERS, rows / ROWS_SCANNED_PER_ROW_BEHIND));
+  }
+
+  /** On a thread for pages. */
+  private CompletableFuture<GroupMessages.Opened> begin(OpenRead read, Execution execution) {
+    long watermark = read.pinned.watermark();
+    long[] ends = GroupRun.pageEnds(read.pinned.runs(), read.ranges);
+    if (ends.length == 1) {
+      List<Batch> rows = page(read, read.ranges, execution);
+      if (rows.stream().mapToLong(Vectors::heapBytes).sum() <= GroupMessages.SMALL_PAGE_BYTES) {
+        return CompletableFuture.completedFuture(
+            new GroupMessages.Opened(watermark, rows, 0, new long[0]));
+      }
+    }
+    return keeper
+        .loop()
+        .submit(
+            () -> {
+              read.pinned.runs().forEach(GroupRun::retain);
+              reads.put(++lastRead, new Used(read, keeper.nowMillis()));
+              return new GroupMessages.Opened(watermark, List.of(), lastRead, ends);
+            });
+  }
+
+  private CompletableFuture<GroupMessages.Fetched> fetch(GroupMessages.Fetch fetch) {
+    Used used =
+        reads.computeIfPresent(fetch.read(), (_, last) -> new Used(last.read, keeper.nowMillis()));
+    if (used == null) {
+      throw refusal("the read of kept groups has been closed");
+    }
+    OpenRead read = used.read;
+    long[] ranges = GroupPositions.within(read.ranges, fetch.from(), fetch.to());
+    read.pinned.runs().forEach(GroupRun::retain);
+    return keeper
+        .work()
+        .submit(
+            KeeperWork.Sort.PAGE,
+            read.asked.page().bindings(),
+            execution -> new GroupMessages.Fetched(page(read, ranges, execution)))
+        .whenComplete((_, _) -> read.pinned.close());
+  }
+
+  private static List<Batch> page(OpenRead read, long[] ranges, Execution execution) {
+    Batch merged = new GroupMerge(read.layout, execution).read(read.pinned.runs(), ranges);
+    return Streams.all(execution.run(read.asked.page().plan(), _ -> Streams.of(merged)));
+  }
+
+  private void close(long id) {
+    Used used = reads.remove(id);
+    if (used != null) {
+      used.read.pinned.close();
+    }
+  }
+
+  private void closeIdle() {
+    Map.copyOf(reads)
+        .forEach(
+            (id, used) -> {
+              if (keeper.nowMillis() - used.millis >= IDLE_MILLIS) {
+                close(id);
+              }
+            });
+  }
+}

@@ -1,0 +1,246 @@
+package winnow.query.engine.kept;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.row.Batches;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.exec.Execution;
+import winnow.query.plan.Bindings;
+import winnow.query.plan.Plan;
+import winnow.query.read.ReadPlan;
+import winnow.query.schedule.Priority;
+
+/**
+ * One slice of a projection on one of its keepers: its runs, the readers that wait for more of
+ * them, and how its last work ended. What changes is for the keeper's loop.
+ *
+ * <p>A run of winners has the rows that are numbered within its span, so the stack starts at the
+ * table's floor. A run of {@code latest} has the aggregate at its end less that at its start, so
+ * that stack starts at 0.
+ */
+final class KeptSlice {
+  private static final Logger LOG = LoggerFactory.getLogger(KeptSlice.class);
+  private static final long FIRST_RETRY_MILLIS = 500;
+  private static final long LAST_RETRY_MILLIS = 300_000;
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /** No reader waits for a keeper that lacks the numbers of more runs than this. */
+  private static final long MOST_AWAITED_RUNS = 2;
+
+  /** So long after a reader, it is kept ready for the next. */
+  private static final long LIVE_MILLIS = 3000;
+
+  private record Waiter(long watermark, long sinceMillis, CompletableFuture<Boolean> released) {}
+
+  final long id;
+  final KeptLayout layout;
+  final int slice;
+  final int slices;
+  final String name;
+  final RunStack stack;
+
+  /** In the order in which readers ask them. This node may no longer be one. */
+  List<Integer> keepers = List.of();
+
+  /** Whether this node is computing its next runs. */
+  boolean advancing;
+
+  /** Whether its last runs came from another keeper, which then merges them too. */
+  boolean mirrors;
+
+  /** Whether a keeper that comes before this one was looking after it, when last asked. */
+  boolean awaitsOthers;
+
+  long askedMillis = NEVER;
+  long tendedMillis = NEVER;
+
+  /** Until then it takes no part in shared steps, since one has failed on it. */
+  long apartUntilMillis = NEVER;
+
+  /** How many rows one run of a long step should be made of. 0 before the first. */
+  volatile long rowsPerRun;
+
+  private final Keeper keeper;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final AtomicLong cpuMicros = new AtomicLong();
+  private volatile Plan.@Nullable Aggregate plan;
+
+  /** It is made once it has reached this watermark. */
+  private long madeAt;
+
+  private long readMillis = NEVER;
+  private @Nullable SqlState error;
+  private long retryMillis;
+  private long failedMillis = NEVER;
+
+  KeptSlice(Keeper keeper, ViewLayouts.Entry projection, int slice, String name) {
+    this.keeper = keeper;
+    this.slice = slice;
+    this.name = name;
+    id = projection.id();
+    layout = projection.layout();
+    slices = projection.slices();
+    stack =
+        new RunStack(
+            keeper.folder(), name, keeper.folder().recover(name, keeper.ledger()::includes));
+    madeAt = stack.end() > 0 ? 0 : keeper.ledger().state().watermark();
+  }
+
+  long table() {
+    return layout.shown().table();
+  }
+
+  /** Where the runs have to start for a read at this watermark. */
+  long startAt(LedgerState state, long watermark) {
+    return layout.subtracts() ? 0 : state.catalog().floorOf(table()).at(watermark);
+  }
+
+  /** Whether its runs add up to the aggregate at this watermark, or at an earlier one. */
+  boolean startsRight(LedgerState state, long watermark) {
+    return stack.end() > 0 && stack.start() == startAt(state, watermark);
+  }
+
+  boolean isBehind(LedgerState state) {
+    return stack.end() < state.watermark()
+        || (stack.end() > 0 && !startsRight(state, state.watermark()));
+  }
+
+  boolean isMade() {
+    return stack.end() > 0 && stack.end() >= madeAt;
+  }
+
+  /** Whether a reader at this watermark does better to wait for it than to scan. */
+  boolean isNear(long watermark) {
+    return isMade() && watermark - stack.end() <= MOST_AWAITED_RUNS * keeper.runRows();
+  }
+
+  /** Gives up its runs. Nobody waits for it until it has been made again. */
+  void startOver() {
+    stack.dropBefore(Long.MAX_VALUE);
+    madeAt = keeper.ledger().state().watermark();
+  }
+
+  void noteRead() {
+    readMillis = keeper.nowMillis();
+  }
+
+  boolean isLive() {
+    return !stack.isDropped()
+        && (!waiters.isEmpty() || keeper.nowMillis() - readMillis < LIVE_MILLIS);
+  }
+
+  /** Completes when it has this watermark, or there is no point in waiting any longer. */
+  CompletableFuture<Boolean> await(long watermark) {
+    waiters.add(new Waiter(watermark, keeper.nowMillis(), new CompletableFuture<>()));
+    return waiters.getLast().released;
+  }
+
+  /** The watermarks that readers wait for. */
+  long[] awaited() {
+    return waiters.stream().mapToLong(Waiter::watermark).sorted().toArray();
+  }
+
+  /** Lets go of the readers that it can answer, or that have waited since this time. */
+  void release(long sinceMillis) {
+    boolean isHopeless = error != null || !isMade();
+    LedgerState state = keeper.ledger().state();
+    boolean startsRight = !waiters.isEmpty() && startsRight(state, state.watermark());
+    List<Waiter> done = new ArrayList<>();
+    waiters.removeIf(
+        waiter ->
+            (isHopeless
+                    || waiter.sinceMillis <= sinceMillis
+                    || (startsRight && waiter.watermark <= stack.end()))
+                && done.add(waiter));
+    done.forEach(waiter -> waiter.released.complete(true));
+  }
+
+  void release() {
+    release(NEVER);
+  }
+
+  /** The state with which its last work failed, or null. */
+  @Nullable SqlState error() {
+    return error;
+  }
+
+  void noteFailure(Throwable failure) {
+    WinnowException cause = WinnowException.of(failure);
+    if (!cause.state().equals(error) && !stack.isDropped()) {
+      LOG.info("The kept groups {} stay behind: {}", name, cause.getMessage());
+      if (cause.state().equals(SqlState.INTERNAL)) {
+        LOG.error("Keeping {} failed", name, failure);
+      }
+    }
+    error = cause.state();
+    failedMillis = keeper.nowMillis();
+    retryMillis = Math.clamp(retryMillis + retryMillis / 4, FIRST_RETRY_MILLIS, LAST_RETRY_MILLIS);
+  }
+
+  void noteSuccess() {
+    error = null;
+    retryMillis = 0;
+  }
+
+  boolean isResting() {
+    return keeper.nowMillis() - failedMillis < retryMillis;
+  }
+
+  /** Binds an aggregate of its table. Safe from any thread. */
+  Plan.Aggregate bind(KeptAggregate aggregate, LedgerState state, Execution execution) {
+    ReadPlan.requireReadable(state, 0, table());
+    Table source = Objects.requireNonNull(state.catalog().table(table()));
+    Plan.Aggregate whole = (Plan.Aggregate) execution.bind(aggregate.over(source));
+    Plan.Aggregate states = whole.as(Plan.Phase.PARTIAL, whole.input());
+    if (aggregate.equals(layout.stored())) {
+      plan = states;
+    }
+    return states;
+  }
+
+  /** What makes its keys and states of a scan. Null unless it was bound for this very table. */
+  Plan.@Nullable Aggregate planAt(LedgerState state) {
+    Plan.Aggregate known = plan;
+    return known != null
+            && ((Plan.Scan) known.input()).table().equals(state.catalog().table(table()))
+        ? known
+        : null;
+  }
+
+  Bindings bindings(long watermark, Priority priority) {
+    return new Bindings(
+        Bindings.NONE.arguments(), watermark, layout.zone().getId(), 0, 0, priority.asSettings());
+  }
+
+  /** Its stored rows, from keys and states of any slice. Safe from any thread. */
+  Batches sort(GroupMerge merge, Batches groups) {
+    return merge.sort(groups, slice, slices);
+  }
+
+  void charge(long micros) {
+    cpuMicros.addAndGet(micros);
+  }
+
+  GroupMessages.ViewCopy describe() {
+    try (RunStack.Pinned all = stack.pin(Long.MAX_VALUE)) {
+      return new GroupMessages.ViewCopy(
+          id,
+          keeper.ledger().self(),
+          isMade() ? all.watermark() : 0,
+          all.runs().stream().mapToLong(GroupRun::groups).sum(),
+          all.runs().stream().mapToLong(GroupRun::sizeBytes).sum(),
+          error == null ? "" : error.code(),
+          slice,
+          cpuMicros.get());
+    }
+  }
+}

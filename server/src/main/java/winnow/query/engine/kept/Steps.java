@@ -1,0 +1,361 @@
+package winnow.query.engine.kept;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.query.plan.Plan;
+import winnow.query.schedule.Priority;
+
+/**
+ * Decides what this node computes for its slices, and when. Those that are being read share a
+ * {@link SharedStep} as soon as a reader waits. One that is too far behind for that, or that nobody
+ * reads, takes a {@link LongStep} of its own. For the keeper's loop.
+ */
+final class Steps {
+  /** What is being read also steps unasked after so much, so that a reader finds little missing. */
+  private static final long EAGER_NUMBERS = 1 << 15;
+
+  private static final long EAGER_MILLIS = 100;
+
+  /**
+   * Readers scan for as long as a slice is missing, so making it comes first if they have asked.
+   */
+  private static final long WANTED_MILLIS = 60_000;
+
+  private static final long APART_MILLIS = 10_000;
+  private static final int BUILDS_AT_ONCE = 3;
+  private static final int AWAITED_AT_ONCE = 8;
+  private static final long SMALL_MERGE_GROUPS = 1 << 15;
+
+  /** Over more numbers than this and than its table has rows, {@code latest} is made anew. */
+  private static final long MOST_AMENDED_NUMBERS = 1 << 24;
+
+  /** The rows that a shared step reads. */
+  private record Source(long table, Plan.Mode mode) {}
+
+  private final Keeper keeper;
+  private final Cuts cuts = new Cuts();
+  private final Set<KeptSlice> live = new LinkedHashSet<>();
+  private final Set<Source> stepping = new HashSet<>();
+  private final Places builds;
+  private final Places catchUps;
+  private final Places awaited;
+  private final Counter sharedSteps;
+  private final Counter longSteps;
+
+  private volatile boolean anyLive;
+
+  // For the thread that applies the ledger.
+  private long eagerWatermark;
+  private long eagerMillis;
+
+  Steps(Keeper keeper) {
+    this.keeper = keeper;
+    builds = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
+    catchUps = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
+    awaited = new Places(AWAITED_AT_ONCE, _ -> keeper.loop());
+    sharedSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "shared");
+    longSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "long");
+    keeper.ledger().replica().subscribe(Runnable::run, this::noteWatermark);
+  }
+
+  private void noteWatermark(LedgerState state) {
+    long watermark = state.watermark();
+    long now = keeper.nowMillis();
+    cuts.noteWatermark(watermark, now);
+    if (anyLive
+        && watermark > eagerWatermark
+        && (watermark - eagerWatermark >= EAGER_NUMBERS || now - eagerMillis >= EAGER_MILLIS)) {
+      eagerWatermark = watermark;
+      eagerMillis = now;
+      keeper.loop().execute(() -> advance(true));
+    }
+  }
+
+  /** Says that a reader is taking the slice at this watermark, or waits for it. */
+  void noteRead(KeptSlice slice, long watermark) {
+    cuts.noteReader(watermark, keeper.nowMillis());
+    slice.noteRead();
+    live.add(slice);
+    anyLive = true;
+  }
+
+  /** Starts what readers wait for, and if it is eager, what they soon will. */
+  void advance(boolean isEager) {
+    LedgerState state = keeper.ledger().state();
+    live.removeIf(slice -> !slice.isLive());
+    anyLive = !live.isEmpty();
+    Map<Source, List<KeptSlice>> ready = new LinkedHashMap<>();
+    for (KeptSlice slice : live) {
+      if (slice.advancing || slice.isResting() || !slice.isBehind(state)) {
+        continue;
+      }
+      long[] wanted = slice.awaited();
+      if (maySharedStep(slice, state, wanted.length > 0 ? wanted[0] : state.watermark())) {
+        Source source = new Source(slice.table(), slice.layout.stored().mode());
+        ready.computeIfAbsent(source, _ -> new ArrayList<>()).add(slice);
+      } else if (wanted.length > 0 || (isEager && slice.isNear(state.watermark()))) {
+        var _ = stepAlone(slice);
+      }
+    }
+    ready.forEach(
+        (source, slices) -> {
+          if ((isEager || slices.stream().anyMatch(slice -> slice.awaited().length > 0))
+              && stepping.add(source)) {
+            stepTogether(source, slices, state);
+          }
+        });
+  }
+
+  private boolean maySharedStep(KeptSlice slice, LedgerState state, long wanted) {
+    long end = slice.stack.end();
+    RowFloor floor = state.catalog().floorOf(slice.table());
+    return slice.error() == null
+        && keeper.nowMillis() >= slice.apartUntilMillis
+        && slice.planAt(state) != null
+        && slice.startsRight(state, state.watermark())
+        && wanted - end <= LongStep.numbersHeld(keeper)
+        && (!slice.layout.subtracts()
+            || (floor.isWholeAt(end) && floor.at(end) == floor.at(state.watermark())));
+  }
+
+  private void stepTogether(Source source, List<KeptSlice> ready, LedgerState state) {
+    long from = ready.stream().mapToLong(slice -> slice.stack.end()).min().orElseThrow();
+    long to = Math.min(state.watermark(), from + LongStep.numbersHeld(keeper));
+    List<KeptSlice> slices = ready.stream().filter(slice -> slice.stack.end() < to).toList();
+    LongStream.Builder ends = LongStream.builder().add(to);
+    Arrays.stream(cuts.between(from, to, keeper.nowMillis())).forEach(ends);
+    for (KeptSlice slice : slices) {
+      slice.advancing = true;
+      ends.add(slice.stack.end());
+      Arrays.stream(slice.awaited()).filter(end -> end > from && end < to).forEach(ends);
+    }
+    List<Plan.Aggregate> plans =
+        slices.stream().map(slice -> Objects.requireNonNull(slice.planAt(state))).toList();
+    SharedStep step =
+        new SharedStep(keeper, state, ends.build().sorted().distinct().toArray(), plans);
+    sharedSteps.increment();
+    CompletableFuture<?> read =
+        CompletableFuture.completedFuture(step).thenCompose(SharedStep::read);
+    CompletableFuture<?>[] added = new CompletableFuture<?>[slices.size()];
+    Arrays.setAll(added, at -> takePart(slices.get(at), plans.get(at), step, read));
+    var _ =
+        CompletableFuture.allOf(added)
+            .whenComplete(
+                (_, _) -> {
+                  step.close();
+                  stepping.remove(source);
+                  advance(false);
+                });
+  }
+
+  /** Completes on the loop. A slice that fails is left to a long step, which tells why. */
+  private CompletableFuture<?> takePart(
+      KeptSlice slice, Plan.Aggregate plan, SharedStep step, CompletableFuture<?> read) {
+    long from = slice.stack.end();
+    return read.thenCompose(
+            _ ->
+                keeper
+                    .work()
+                    .submit(
+                        KeeperWork.Sort.STEP,
+                        Priority.HIGH,
+                        slice,
+                        execution -> step.runsOf(slice, plan, from, execution)))
+        .whenCompleteAsync(
+            (runs, failure) -> {
+              slice.advancing = false;
+              if (failure == null) {
+                runs.forEach(run -> slice.stack.add(run, keeper.nowMillis()));
+              } else if (WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)) {
+                slice.noteFailure(failure);
+              } else {
+                slice.apartUntilMillis = keeper.nowMillis() + APART_MILLIS;
+              }
+              settle(slice);
+            },
+            keeper.loop());
+  }
+
+  /**
+   * Takes a slice some way toward its first waiting reader, or else the newest watermark. It
+   * completes on the loop, and never fails.
+   */
+  CompletableFuture<?> stepAlone(KeptSlice slice) {
+    slice.advancing = true;
+    longSteps.increment();
+    boolean isRead = slice.isLive() && slice.startsRight(state(), state().watermark());
+    Places places = isRead ? awaited : slice.isNear(state().watermark()) ? catchUps : builds;
+    return places
+        .run(() -> computeNext(slice, isRead))
+        .handleAsync((_, failure) -> endAlone(slice, failure), keeper.loop());
+  }
+
+  private LedgerState state() {
+    return keeper.ledger().state();
+  }
+
+  private boolean endAlone(KeptSlice slice, @Nullable Throwable failure) {
+    slice.advancing = false;
+    if (failure == null) {
+      slice.noteSuccess();
+    } else {
+      slice.noteFailure(failure);
+      if (slice.layout.subtracts() && RowFloor.EXPIRED.equals(slice.error())) {
+        slice.startOver();
+      }
+    }
+    settle(slice);
+    advance(false);
+    return true;
+  }
+
+  private CompletableFuture<?> computeNext(KeptSlice slice, boolean isRead) {
+    LedgerState state = state();
+    if (slice.stack.isDropped() || !slice.isBehind(state)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    long end = slice.stack.end();
+    boolean isWanted =
+        end == 0
+            || slice.isLive()
+            || (!slice.isNear(state.watermark())
+                && keeper.nowMillis() - slice.askedMillis < WANTED_MILLIS);
+    LongStep step =
+        new LongStep(
+            keeper,
+            slice,
+            state,
+            isRead ? KeeperWork.Sort.STEP : KeeperWork.Sort.BUILD,
+            isWanted ? Priority.HIGH : Priority.NORMAL);
+    long to =
+        Arrays.stream(slice.awaited())
+            .filter(wanted -> wanted > end)
+            .min()
+            .orElse(state.watermark());
+    long start = slice.startAt(state, state.watermark());
+    if (slice.layout.subtracts()) {
+      if (end > 0 && !isWorthAmending(slice, state)) {
+        slice.startOver();
+        slice.release();
+      }
+      return put(slice, step.run(slice.stack.end(), to));
+    } else if (end <= start) {
+      return putAll(slice, step.runs(start, state.watermark()));
+    } else if (slice.stack.start() != start) {
+      return replaceFirst(slice, start, step);
+    }
+    return putAll(slice, step.runs(end, to));
+  }
+
+  private static boolean isWorthAmending(KeptSlice slice, LedgerState state) {
+    long end = slice.stack.end();
+    return slice.stack.start() == 0
+        && state.catalog().floorOf(slice.table()).isWholeAt(end)
+        && state.watermark() - end
+            <= Math.max(MOST_AMENDED_NUMBERS, state.extents().sumsOf(slice.table()).rows());
+  }
+
+  /**
+   * Drops the runs below the floor, and computes what lies between it and the first that is left.
+   */
+  private CompletableFuture<?> replaceFirst(KeptSlice slice, long floor, LongStep step) {
+    long to;
+    try (RunStack.Pinned all = slice.stack.pin(Long.MAX_VALUE)) {
+      to =
+          all.runs().stream()
+              .mapToLong(run -> run.span().from())
+              .filter(from -> from >= floor)
+              .findFirst()
+              .orElse(all.watermark());
+    }
+    if (to > floor) {
+      slice.stack.dropBefore(to == slice.stack.end() ? floor : to);
+      return put(slice, step.run(floor, to));
+    }
+    slice.stack.dropBefore(floor);
+    return CompletableFuture.completedFuture(true);
+  }
+
+  private CompletableFuture<?> put(KeptSlice slice, CompletableFuture<GroupRun> run) {
+    return run.thenAcceptAsync(made -> slice.stack.put(made, keeper.nowMillis()), keeper.loop());
+  }
+
+  /** Those after one that fails would leave a gap, and are deleted. */
+  private CompletableFuture<?> putAll(
+      KeptSlice slice, CompletableFuture<List<CompletableFuture<GroupRun>>> started) {
+    return started.thenCompose(
+        runs -> {
+          CompletableFuture<?> all = CompletableFuture.completedFuture(true);
+          for (CompletableFuture<GroupRun> run : runs) {
+            all =
+                all.handle((_, failure) -> failure)
+                    .thenCompose(failure -> putUnless(failure, slice, run));
+          }
+          return all;
+        });
+  }
+
+  private CompletableFuture<?> putUnless(
+      @Nullable Throwable failure, KeptSlice slice, CompletableFuture<GroupRun> run) {
+    return failure == null
+        ? put(slice, run)
+        : run.thenAccept(keeper.folder()::delete)
+            .handle(
+                (_, _) -> {
+                  throw WinnowException.of(failure);
+                });
+  }
+
+  private void settle(KeptSlice slice) {
+    slice.mirrors = false;
+    slice.tendedMillis = keeper.nowMillis();
+    slice.release();
+    merge(slice);
+  }
+
+  /** Starts the merges that are due. */
+  void merge(KeptSlice slice) {
+    RunStack.Merge due =
+        slice.isResting() || slice.mirrors ? null : slice.stack.beginMerge(keeper.nowMillis());
+    if (due == null) {
+      return;
+    }
+    boolean isSmall = due.groups() <= SMALL_MERGE_GROUPS;
+    var _ =
+        keeper
+            .work()
+            .submit(
+                isSmall ? KeeperWork.Sort.SMALL_MERGE : KeeperWork.Sort.MERGE,
+                Priority.NORMAL,
+                slice,
+                execution -> {
+                  due.run(new GroupMerge(slice.layout, execution));
+                  return true;
+                })
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  due.close();
+                  if (failure != null) {
+                    slice.noteFailure(failure);
+                    slice.release();
+                  }
+                  merge(slice);
+                },
+                keeper.loop());
+  }
+}
