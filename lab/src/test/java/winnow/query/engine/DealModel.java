@@ -14,18 +14,18 @@ import java.util.stream.IntStream;
  * @param expired how many of the first ones lie below the floor
  */
 record DealModel(long watermark, List<DealModel.Deal> sent, int expired, long floor) {
-  static final String COLUMNS = "day, id, version, cancelled, account, quantity";
+  static final String COLUMNS = "day, id, version, cancelled, account, quantity, at";
 
   record Deal(LocalDate day, int id, int version, boolean cancelled, char account, int quantity) {
     boolean isTradeOf(Deal other) {
       return id == other.id && day.equals(other.day);
     }
 
-    /** A row of VALUES, in which a quantity of 0 is NULL. */
+    /** A row of VALUES, in which a quantity of 0 is NULL. An amendment may move its time. */
     String sql() {
-      return "('%s'::date, %d, %d, %s, '%s', %s::bigint)"
+      return "('%s'::date, %d, %d, %s, '%s', %s::bigint, '%1$s %02d:30+00'::timestamptz)"
           .formatted(
-              day, id, version, cancelled, account, quantity == 0 ? "NULL" : "(" + quantity + ")");
+              day, id, version, cancelled, account, quantity == 0 ? "NULL" : "(" + quantity + ")", Math.floorMod(5 * id + 7 * version, 24));
     }
   }
 
@@ -48,6 +48,10 @@ record DealModel(long watermark, List<DealModel.Deal> sent, int expired, long fl
                 "",
                 "(SELECT * FROM (VALUES " + sent.getFirst().sql(),
                 ") m (" + COLUMNS + ") OFFSET 1)"));
+  }
+
+  List<Deal> winners() {
+    return IntStream.range(expired, sent.size()).filter(this::wins).mapToObj(sent::get).toList();
   }
 
   private boolean wins(int row) {

@@ -10,6 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
+import winnow.lab.cluster.KeptViews;
+import winnow.lab.cluster.Pause;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,10 @@ import winnow.node.EmbeddedNode;
 class HistoriesTest {
   private static final int STEPS = 70;
   private static final int RECENT_WATERMARKS = 5;
+  
+  /** No row has expired by then, and a new block begins. */
+  private static final int SWAP_STEP = 3 * RECENT_WATERMARKS;
+
   private static final List<String> EXPIRED = List.of("72000");
   private static final String[] SETTINGS = {
     "extent.rows=" + RandomHistory.EXTENT_ROWS, "expiry.graceMillis=100", "query.fewGroups=8"
@@ -51,14 +58,33 @@ class HistoriesTest {
   private static final List<String> VIEWS =
       """
       SELECT day, sum(quantity) AS total, count(*) FROM @.deals d GROUP BY 1
-      SELECT day, account, min(quantity) AS total, max(id) FROM @.deals d WHERE version < 3 GROUP BY 1, 2"""
+      SELECT day, account, min(quantity) AS total, max(id) FROM @.deals d WHERE version < 3 GROUP BY 1, 2
+      SELECT at::date AS day, account, sum(quantity) AS total, count(quantity) n, count(*) FROM @.deals d GROUP BY 1, 2"""
           .lines()
           .toList();
+
+  /** These name no view, and are answered by one. Each is another kind of match. */
+  private static final List<String> MATCHED =
+      """
+      SELECT avg(quantity), max(account), count(*) FILTER (WHERE account > 'B') FROM @.deals d
+      SELECT at::date, count(*) FROM @.deals d WHERE account IN ('A', 'C') GROUP BY 1
+      SELECT account, min(quantity) FROM @.deals d WHERE version < 3 AND day >= :open GROUP BY 1
+      SELECT account, sum(quantity) FROM @.deals d WHERE at >= :open AND at < date :open + 1 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+      SELECT account, sum(quantity) FROM @.deals d WHERE at > timestamptz :open - interval '30 hours' AND at <= timestamptz :open + interval '33 hours' GROUP BY 1
+      SELECT date_trunc('week', at), sum(quantity) FROM @.deals d GROUP BY 1"""
+          .lines()
+          .toList();
+
+  private static final List<String> KEPT_SCHEMAS = List.of("public", "latest");
 
   /** A question, and the same without views or whole rows, which the model lacks. */
   private record Question(String sql, String spelledOut) {
     Question(String sql) {
       this(sql, sql.replace("count(d.*)", "count(d.id)"));
+    }
+
+    boolean namesView() {
+      return !sql.contains(".deals");
     }
   }
 
@@ -98,14 +124,20 @@ class HistoriesTest {
         Connection plain = nodes.connect(2);
         Connection block = nodes.connect(2)) {
       RandomHistory history = new RandomHistory(writer, seed);
-      List<Question> questions = questions(writer);
-      for (Connection reader : List.of(first, second, plain, block)) {
-        Sql.execute(reader, "SET winnow.fresh = on");
+      List<Question> questions = questions();
+      for (Connection session : List.of(writer, first, second, plain, block)) {
+        Sql.execute(session, "SET winnow.fresh = on; SET TIME ZONE 'America/New_York'");
       }
+      forEachView(writer, "CREATE MATERIALIZED VIEW %s AS %s");
       Sql.execute(plain, "SET winnow.cache = off");
       Random random = new Random(~seed);
       DealModel ofBlock = history.past().getLast();
       for (int step = 0; step < steps; step++) {
+        if (step == SWAP_STEP) {
+          forEachView(writer, "DROP MATERIALIZED VIEW %s");
+          history.swap();
+          forEachView(writer, "CREATE MATERIALIZED VIEW %s AS %s");
+        }
         history.step(step > steps / 2);
         List<DealModel> past = history.past().reversed();
         if (step % RECENT_WATERMARKS == 0) {
@@ -118,9 +150,11 @@ class HistoriesTest {
           if (asksAll || random.nextInt(3) == 0) {
             Question dated = dated(question, history);
             Readers readers = new Readers(random.nextBoolean() ? first : second, plain, block);
+            // The views of the table that was swapped out are gone, and with them their past.
+            Predicate<DealModel> isThere = then -> !(dated.namesView() && history.isBeforeSwap(then));
             compareLive(readers, dated, past.getFirst(), ofBlock);
             for (DealModel then :
-                past.subList(0, asksAll ? past.size() : Math.min(past.size(), RECENT_WATERMARKS))) {
+                past.stream().limit(asksAll ? past.size() : RECENT_WATERMARKS).filter(isThere).toList()) {
               Sql.execute(readers.cached, "SET winnow.as_of = " + then.watermark());
               List<String> cached = answer(readers.cached, dated.sql);
               if (asksAll || !cached.equals(expected(readers, dated, then))) {
@@ -130,21 +164,43 @@ class HistoriesTest {
           }
         }
       }
+      requireMatches(writer, history);
     }
   }
 
-  /** Makes the views too. */
-  private static List<Question> questions(Connection writer) throws SQLException {
+  /** Equal answers would prove nothing if all had come from scans. */
+  private static void requireMatches(Connection reader, RandomHistory history) throws SQLException {
+    for (String schema : KEPT_SCHEMAS) {
+      for (String report : MATCHED) {
+        String sql = dated(new Question(report.replace("@", schema)), history).sql;
+        for (int tries = 0; !KeptViews.answer(reader, sql); tries++) {
+          assertThat(tries).as("no keeper answers %s", sql).isLessThan(200);
+          Pause.millis(50);
+        }
+      }
+    }
+  }
+
+  /** The statement takes a view's name, and then its query. */
+  private static void forEachView(Connection writer, String statement) throws SQLException {
+    for (String schema : KEPT_SCHEMAS) {
+      for (String view : VIEWS) {
+        Sql.execute(writer, statement.formatted(schema + VIEWS.indexOf(view), view.replace("@", schema)));
+      }
+    }
+  }
+
+  private static List<Question> questions() {
     List<Question> questions = new ArrayList<>();
     for (String schema : List.of("public", "latest", "raw", "excluded")) {
       REPORTS.forEach(report -> questions.add(new Question(report.replace("@", schema))));
     }
-    for (String schema : List.of("public", "latest")) {
+    for (String schema : KEPT_SCHEMAS) {
+      MATCHED.forEach(report -> questions.add(new Question(report.replace("@", schema))));
       questions.add(new Question("SELECT count(d.*) FROM " + schema + ".deals d"));
       for (String view : VIEWS) {
         String name = schema + VIEWS.indexOf(view);
         String query = view.replace("@", schema);
-        Sql.execute(writer, "CREATE MATERIALIZED VIEW " + name + " AS " + query);
         for (String read :
             List.of("SELECT * FROM %s v", "SELECT total FROM %s v WHERE day = :open")) {
           questions.add(new Question(read.formatted(name), read.formatted("(" + query + ")")));
@@ -162,12 +218,12 @@ class HistoriesTest {
         question.sql.replace(":open", day), question.spelledOut.replace(":open", day));
   }
 
-  private void compareLive(Readers readers, Question question, DealModel now, DealModel ofBlock)
-      throws SQLException {
-    Sql.execute(readers.cached, "RESET winnow.as_of");
+  private void compareLive(Readers readers, Question question, DealModel now, DealModel ofBlock) throws SQLException {
+ Sql.execute(readers.cached, "RESET winnow.as_of");
     assertThat(answer(readers.cached, question.sql))
         .as("%s, live at %d", question.sql, now.watermark())
         .isEqualTo(expected(readers, question, now));
+  
     List<String> inBlock = answer(readers.block, question.sql);
     Sql.execute(readers.block, "ROLLBACK TO sound");
     compare(inBlock, readers, question, now, ofBlock);

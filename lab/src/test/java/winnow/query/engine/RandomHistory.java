@@ -29,18 +29,41 @@ final class RandomHistory {
   private int expired;
   private long floor;
   private int notes;
+  private int beforeSwap;
 
   RandomHistory(Connection writer, long seed) throws SQLException {
     this.writer = writer;
     this.random = new Random(seed);
+    create("deals");
+    send(EXTENT_ROWS, this::newTrade);
+    noteWatermark();
+  }
+
+  private void create(String name) throws SQLException {
     Sql.execute(
         writer,
         """
-        CREATE TABLE deals (day date, id int, version int, cancelled bool, account text,
-          quantity bigint, note0 text, PRIMARY KEY (day, id, version))
-        WITH (version_column = version, cancel_column = cancelled)""");
-    send(EXTENT_ROWS, this::newTrade);
+        CREATE TABLE %s (day date, id int, version int, cancelled bool, account text,
+          quantity bigint, at timestamptz, note%d text, PRIMARY KEY (day, id, version))
+        WITH (version_column = version, cancel_column = cancelled)"""
+            .formatted(name, notes));
+  }
+
+  /** Puts a copy of the table in its place. No row may have expired, and no view may read it. */
+  void swap() throws SQLException {
+    create("copied");
+    Sql.execute(writer, "INSERT INTO copied (%s) SELECT %<s FROM deals".formatted(DealModel.COLUMNS));
+    // The copy lacks the closed period, for which no row is sent.
+    Sql.execute(writer, "SET winnow.check_copies = off");
+    Sql.execute(writer, "ALTER TABLE deals RENAME TO former; ALTER TABLE copied RENAME TO deals");
+    sent.clear();
+    sent.addAll(past.getLast().winners());
+    beforeSwap = past.size();
     noteWatermark();
+  }
+
+  boolean isBeforeSwap(DealModel then) {
+    return then.watermark() < past.get(beforeSwap).watermark();
   }
 
   /** Oldest first. */
@@ -71,7 +94,7 @@ final class RandomHistory {
         firstOpenDay = firstOpenDay.plusDays(1);
         alter("CLOSE day BEFORE '" + firstOpenDay + "'");
       }
-      default -> expireBefore(past.get(random.nextInt(past.size())));
+      default -> expireBefore(past.get(random.nextInt(beforeSwap, past.size())));
     }
     noteWatermark();
   }
