@@ -81,8 +81,9 @@ final class Explanation {
           addCosts(remote, lines);
         }
         case KeptRows kept -> {
-          lines.add(input + kept.source());
-          PlanText.lines(kept.asked().page()).forEach(line -> lines.add("  " + line));
+          List<String> own = kept.explanation();
+          lines.add(input + own.getFirst());
+          lines.addAll(own.subList(1, own.size()));
         }
         case OneRow row ->
             lines.add(

@@ -30,7 +30,7 @@ import winnow.rows.segment.Condition;
 final class KeptPlans {
   private static final int MAX_PUSHED_LIMIT = 4096;
 
-  /** A read of so few first keys needs no turn, as a look-up by key needs none. */
+  /** A read of so few leading keys is a look-up. */
   private static final int FEW_KEYS = 16;
 
   /** Fewer stored rows are added up in about the time that a scan takes to start. */
@@ -67,7 +67,7 @@ final class KeptPlans {
   /** For each bound aggregate, those that have not yet failed, from the cheapest on. */
   private final IdentityHashMap<Plan, List<Choice>> choices = new IdentityHashMap<>(4);
 
-  private boolean mayMove;
+  
 
   private KeptPlans(Query query, boolean mayRun) {
     this.query = query;
@@ -81,39 +81,25 @@ final class KeptPlans {
       return bound;
     }
     KeptPlans plans = new KeptPlans(query, mayRun);
-    plans.find(bound, mayRun);
-    if (plans.choices.isEmpty()) {
-      return bound;
-    }
-    plans.mayMove =
-        query.mayMove()
-            && Plans.scans(bound).count() == 1
-            && !Plans.has(bound, Plan.SystemScan.class::isInstance)
-            && !Plans.calls(plan, Set.of("watermark", "arrival_time"));
-    return plans.replace(bound);
+    plans.find(bound);
+    return plans.choices.isEmpty() ? bound : plans.replace(bound);
   }
 
-  /** Top groups have a cache of their own, which needs far fewer than a large aggregate keeps. */
-  private void find(Plan plan, boolean triesLarge) {
+  private void find(Plan plan) {
     KeptAggregate asked =
         plan instanceof Plan.Aggregate aggregate ? KeptAggregate.of(aggregate) : null;
     if (asked != null && plan instanceof Plan.Aggregate aggregate) {
-      List<ViewLayouts.Entry> known = new ArrayList<>(query.shared().views().of(asked.table()));
-      ViewLayouts.Entry large = triesLarge ? query.shared().large().find(aggregate) : null;
-      if (large != null) {
-        known.add(large);
-      }
-      choose(aggregate, asked, known);
-      if (mayRun) {
-        Lessons.note(query, aggregate, asked, choices.containsKey(aggregate));
-      }
+      choose(aggregate, asked);
+ if (mayRun) {
+ Lessons.note(query, aggregate, asked, choices.containsKey(aggregate));
+}
     } else {
-      plan.children().forEach(input -> find(input, triesLarge && !(plan instanceof Plan.Limit)));
+      plan.children().forEach(this::find);
     }
   }
 
   private void choose(
-      Plan.Aggregate aggregate, KeptAggregate asked, List<ViewLayouts.Entry> projections) {
+      Plan.Aggregate aggregate, KeptAggregate asked) {
     // Groups are kept by floor. Once that is forgotten, only the table can tell what is answerable.
     if (!query.state().catalog().floorOf(asked.table()).isWholeAt(query.watermark())
         || asked.terms().stream().anyMatch(Expr.Literal.class::isInstance)) {
@@ -121,7 +107,7 @@ final class KeptPlans {
     }
     Plan.Scan scan = scanOf(aggregate);
     List<Choice> found = new ArrayList<>();
-    for (ViewLayouts.Entry projection : projections) {
+    for (ViewLayouts.Entry projection : query.shared().views().of(asked.table())) {
       ProjectionMatch match =
           ProjectionMatch.of(projection.layout(), asked, scan.table(), query.context().zone());
       if (match != null && isSteady(match.groups())) {
@@ -257,23 +243,25 @@ final class KeptPlans {
 
   /** Null if no keeper has the groups, or if they turn out too many to be worth reading. */
   private Plan.@Nullable Input open(Choice choice) {
-    if (mayRun && !isLookup(choice.groups)) {
-      query.ticket().need(Ticket.Size.QUICK);
-    }
     KeptRows rows = new KeptRows(query, choice.groups);
     Plan.Input input = query.input(choice.groups.page().types(), rows);
-    if (mayRun && !rows.open(mayMove)) {
+    if (!mayRun) {
+      return input;
+    }
+    boolean opened = rows.open();
+    if (query.context().move() != null) {
+      query.shared().keepers().noteLiveRead(choice.groups.view(), opened);
+    }
+    if (!opened) {
       return null;
-    } else if (mayRun && isScanCheaper(choice, rows.storedRows())) {
+    } else if (isScanCheaper(choice, rows.storedRows())) {
       rows.passOver();
       return null;
     }
     if (choice.match.regroups() && !choice.asked.keys().isEmpty() && !isLookup(choice.groups)) {
       query.noteRegrouping();
     }
-    if (mayRun) {
-      query.shared().learning().noteUse(choice.groups.view().id());
-    }
+    query.shared().learning().noteUse(choice.groups.view().id());
     return input;
   }
 

@@ -32,6 +32,7 @@ import winnow.cluster.time.Stamps;
 import winnow.door.session.Prepared;
 import winnow.query.engine.kept.GroupKeepers;
 import winnow.query.engine.kept.GroupServer;
+import winnow.query.engine.kept.KeeperCalls;
 import winnow.query.engine.kept.ViewLayouts;
 import winnow.query.engine.learn.Learning;
 import winnow.query.exchange.Exchanges;
@@ -78,7 +79,7 @@ public final class Queries implements QueryEngine {
       ViewLayouts views,
       Learning learning,
       LargeAggregates large,
-      MemoryPool firstPages,
+      KeeperCalls keepers,
       TopGroups.Hints hints,
       ReadCosts costs,
       EqualQueries equalQueries,
@@ -174,7 +175,7 @@ public final class Queries implements QueryEngine {
             views,
             new Learning(host, ledger, views),
             new LargeAggregates(host),
-            new MemoryPool(HeapShare.READ_PAGES.of(host) / 2),
+            new KeeperCalls(host, ledger),
             new TopGroups.Hints(host),
             new ReadCosts(),
             new EqualQueries(workspace),

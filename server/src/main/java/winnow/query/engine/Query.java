@@ -36,7 +36,7 @@ final class Query {
   private static final long SMALL_BATCH_BYTES = 1 << 20;
 
   private final Queries.Shared shared;
-  private QueryEngine.Context context;
+  private final QueryEngine.Context context;
   private final Bindings bindings;
   private final Schemas schemas;
   private final Execution execution;
@@ -87,19 +87,6 @@ final class Query {
 
   long watermark() {
     return context.watermark();
-  }
-
-  boolean mayMove() {
-    return context.move() != null;
-  }
-
-  /**
-   * Goes on to a later watermark, before anything is read, and says whether the session allowed
-   * that.
-   */
-  boolean moveTo(long later) {
-    context = context.movedTo(KeptRows.stateAt(shared.ledger(), later), later);
-    return watermark() == later;
   }
 
   QueryEngine.Context context() {
@@ -155,7 +142,6 @@ final class Query {
   /** What the coordinator runs of a planner's plan. Finding that may run parts of it. */
   Plan split(Plan plan) {
     Plan bound = KeptPlans.bind(this, plan, true);
-    // Only now is the watermark settled, and with it each floor.
     if (context.checksPositions()) {
       Followers.requireStartsKept(this, plan);
       Plans.scans(bound).forEach(scan -> ExpiredRows.requireKeysKept(state(), watermark(), scan));

@@ -85,26 +85,23 @@ final class StatementRun implements Batches {
 
   private @Nullable Batch firstOwn() {
     while (true) {
+      long triedMillis = shared.keepers().nowMillis();
       Query query = new Query(shared, context, arguments, ticket);
       rows = query.yielding(() -> open(query));
-      boolean fromTable = false;
       try {
         return rows.next();
       } catch (Ticket.MustWait _) {
         rows = Batches.of(List.of());
       } catch (WinnowException failure) {
-        fromTable =
-            failure.state().equals(SqlState.OUT_OF_MEMORY)
-                && compiled.mayStartOver()
-                && query.regroupsMany();
-        if (fromTable) {
-          continue;
+        if (!failure.state().equals(SqlState.OUT_OF_MEMORY)
+            || !compiled.mayStartOver()
+            || !query.regroupsMany()) {
+          throw failure;
         }
-        throw failure;
-      } finally {
-        context = fromTable ? query.context().withoutCache() : query.context();
+        context = context.withoutCache();
+        continue;
       }
-      ticket.awaitRestart();
+      ticket.awaitRestart(() -> shared.keepers().hasNews(compiled.tables(), triedMillis));
       context = context.movedTo(shared.ledger().state());
     }
   }

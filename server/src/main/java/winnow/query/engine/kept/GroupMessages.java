@@ -10,28 +10,24 @@ import winnow.query.read.Fragment;
 
 /** What a coordinator asks of a node that keeps an aggregate's groups. */
 public final class GroupMessages {
-  /** A larger page does not come with an {@link Opened}, so that its asker can make room first. */
-  public static final int SMALL_PAGE_BYTES = 128 << 10;
-
   private GroupMessages() {}
 
   /**
    * Starts a read. A keeper that cannot answer at this watermark refuses.
    *
    * @param name as {@link KeptLayout#name} gives it
-   * @param orLater whether a later watermark will do
    * @param wanted null only from an earlier release, whose groups have other names
    * @param onKeys a condition that all wanted groups pass
    * @param page is run on the merged rows of each page. Its bindings have the watermark.
-   * @param unnamed the aggregate, if it is no view
+   * @param roomBytes more rows do not come with the answer, so that the asker can make room first
    */
   public record Open(
       String name,
-      boolean orLater,
+      
       @Nullable WantedGroups wanted,
       Expr onKeys,
       Fragment page,
-      @Nullable KeptAggregate unnamed)
+      int roomBytes)
       implements Request<Opened> {
     @Override
     public Lane lane() {
@@ -44,7 +40,7 @@ public final class GroupMessages {
    *
    * @param pageEnds the position at which each page ends; none if the rows are here
    */
-  public record Opened(long watermark, List<Batch> rows, long read, long[] pageEnds) {}
+  public record Opened( List<Batch> rows, long read, long[] pageEnds) {}
 
   /** Asks for the groups at positions {@code [from, to)}. */
   public record Fetch(long read, long from, long to) implements Request<Fetched> {

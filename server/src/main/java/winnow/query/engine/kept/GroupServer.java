@@ -1,7 +1,10 @@
 package winnow.query.engine.kept;
 
 import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.query.exec.memory.QueryTask;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,9 @@ public final class GroupServer {
 
   private static final long LEDGER_WAIT_MILLIS = 2000;
   private static final int GAPS_AT_ONCE = 4;
+
+  /** So many pages are read one after another in less time than it takes to ask for each. */
+  private static final int PAGES_AT_ONCE = 8;
 
   /** A gap of {@code latest} is filled for a reader if it has at most so many numbers. */
   private static final long SHORT_GAP_NUMBERS = 100_000;
@@ -230,14 +236,10 @@ public final class GroupServer {
 
   /** On a thread for pages. */
   private CompletableFuture<GroupMessages.Opened> begin(OpenRead read, Execution execution) {
-    long watermark = read.pinned.watermark();
     long[] ends = GroupRun.pageEnds(read.pinned.runs(), read.ranges);
-    if (ends.length == 1) {
-      List<Batch> rows = page(read, read.ranges, execution);
-      if (rows.stream().mapToLong(Vectors::heapBytes).sum() <= GroupMessages.SMALL_PAGE_BYTES) {
-        return CompletableFuture.completedFuture(
-            new GroupMessages.Opened(watermark, rows, 0, new long[0]));
-      }
+    List<Batch> rows = ends.length <= PAGES_AT_ONCE ? allIfFew(read, ends, execution) : null;
+    if (rows != null) {
+      return CompletableFuture.completedFuture(new GroupMessages.Opened(rows, 0, new long[0]));
     }
     return keeper
         .loop()
@@ -245,8 +247,22 @@ public final class GroupServer {
             () -> {
               read.pinned.runs().forEach(GroupRun::retain);
               reads.put(++lastRead, new Used(read, keeper.nowMillis()));
-              return new GroupMessages.Opened(watermark, List.of(), lastRead, ends);
+              return new GroupMessages.Opened(List.of(), lastRead, ends);
             });
+  }
+
+  /** Null if the asker has no room for them. */
+  private static @Nullable List<Batch> allIfFew(OpenRead read, long[] ends, Execution execution) {
+    List<Batch> rows = new ArrayList<>();
+    long bytes = 0;
+    for (int page = 0; page < ends.length && bytes <= read.asked.roomBytes(); page++) {
+      long[] ranges = GroupPositions.within(read.ranges, page == 0 ? 0 : ends[page - 1], ends[page]);
+      for (Batch batch : QueryTask.footprint().holding(() -> page(read, ranges, execution))) {
+        rows.add(batch);
+        bytes += Vectors.heapBytes(batch);
+      }
+    }
+    return bytes <= read.asked.roomBytes() ? rows : null;
   }
 
   private CompletableFuture<GroupMessages.Fetched> fetch(GroupMessages.Fetch fetch) {

@@ -124,12 +124,19 @@ public final class Ticket implements AutoCloseable {
   /**
    * Waits after {@link MustWait}. If its read has meanwhile proved quick, it goes ahead of the
    * later ones that are taking quick turns, and leaves the large turn to the next.
+   *
+   * @param mayNeedLess ends the wait without a turn. If it waits again, its age still counts.
    */
-  public void awaitRestart() {
-    hasRestarted = true;
-    await();
-    if (guess != null && guess.get().compareTo(size) < 0 && !tryEnter(Size.QUICK)) {
-      await();
+  public void awaitRestart(BooleanSupplier mayNeedLess) {
+hasRestarted = true;
+ try {
+      await(mayNeedLess);
+      if (guess != null && guess.get().compareTo(size) < 0 && !tryEnter(Size.QUICK)) {
+        await(mayNeedLess);
+      }
+    } catch (MustWait _) {
+      close();
+      size = Size.NONE;
     }
     guess = null;
   }
@@ -158,6 +165,10 @@ public final class Ticket implements AutoCloseable {
 
   /** Waits for the turn that it last needed, unless it has that. */
   public void await() {
+    await(() -> false);
+  }
+
+  private void await(BooleanSupplier stops) {
     pausedMillis = RUNNING;
     Turnstile.Place wanted = place;
     if (wanted == null || wanted.isHeld()) {
@@ -167,7 +178,7 @@ public final class Ticket implements AutoCloseable {
     Caller.noteQueued(true);
     try {
       enteredMillis = Long.MAX_VALUE;
-      wanted.enter(arrivalNanos, Ticket::requireWanted);
+      wanted.enter(arrivalNanos, () -> requireWanted(stops));
       enteredMillis = now();
     } finally {
       Caller.noteQueued(false);
@@ -175,9 +186,11 @@ public final class Ticket implements AutoCloseable {
     }
   }
 
-  private static void requireWanted() {
+  private static void requireWanted(BooleanSupplier stops) {
     if (Thread.currentThread().isInterrupted()) {
       throw Effort.canceled();
+    } else if (stops.getAsBoolean()) {
+      throw new MustWait();
     }
   }
 

@@ -1,0 +1,91 @@
+package winnow.query.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.KeptViews;
+import winnow.lab.cluster.ProcessCluster;
+
+/** A keeper that stops costs its readers a moment, and no row. */
+@Timeout(180)
+class KeeperRaceTest {
+  private static final int NODES = 5;
+  private static final int GROUPS = 400_000;
+  private static final Duration PROMPT = Duration.ofSeconds(2);
+  private static final String REPORT = "SELECT count(*), sum(amount) FROM t WHERE account = 7";
+
+  @Test
+  void anotherKeeperAnswersWhenOneIsPausedOrKilled(@TempDir Path dir) throws Exception {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, NODES)) {
+      fill(cluster);
+      int reader =
+          IntStream.range(0, NODES)
+              .filter(node -> !Files.exists(cluster.folder(node).resolve("groups")))
+              .findFirst()
+              .orElseThrow();
+      try (Connection db = cluster.connect(reader)) {
+        List<String> ids = rows(db, "SELECT id FROM sys.nodes ORDER BY length(sql), sql");
+// In a block no read waits for the ledger, whose leader the keeper may be.
+        execute(db, "BEGIN; DECLARE c CURSOR FOR SELECT account FROM p");
+        int paused = keeperOf(ids, db);
+        Set<String> seen = new HashSet<>(rows(db, "FETCH 10 FROM c"));
+        cluster.pause(paused);
+        assertThat(promptly(db, REPORT)).containsExactly("2|6");
+        int killed = keeperOf(ids, db);
+        assertThat(killed).isNotEqualTo(paused);
+        for (List<String> more; !(more = promptly(db, "FETCH 10000 FROM c")).isEmpty(); ) {
+          assertThat(more).allMatch(seen::add);
+        }
+        assertThat(seen.size()).isEqualTo(GROUPS);
+
+        cluster.resume(paused);
+        cluster.kill(killed);
+        assertThat(promptly(db, REPORT)).containsExactly("2|6");
+        assertThat(keeperOf(ids, db)).isNotEqualTo(killed);
+      }
+    }
+  }
+
+  private static void fill(ProcessCluster cluster) throws SQLException {
+    try (Connection db = cluster.connect(0)) {
+      execute(
+          db,
+          """
+          CREATE TABLE t (id int PRIMARY KEY, account int, amount int);
+          INSERT INTO t SELECT i, i %% %d, 3 FROM generate_series(1, %<d + 10) i"""
+              .formatted(GROUPS));
+      execute(
+          db,
+          "CREATE MATERIALIZED VIEW p AS SELECT account, count(*), sum(amount) FROM t GROUP BY 1");
+      KeptViews.await(db, 3);
+    }
+  }
+
+  /** The place in the cluster of the node that answers the report. */
+  private static int keeperOf(List<String> ids, Connection db) throws SQLException {
+    String plan = rows(db, "EXPLAIN ANALYZE " + REPORT).toString();
+    assertThat(plan).contains("kept groups on node", "Slices: 1 of 1, further pages: 0, asked: node");
+    String id = plan.replaceAll("(?s).*kept groups on node (\\d+).*", "$1");
+    return ids.indexOf(id);
+  }
+
+  private static List<String> promptly(Connection db, String sql) throws SQLException {
+    long start = System.nanoTime();
+    List<String> answer = rows(db, sql);
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).as(sql).isLessThan(PROMPT);
+    return answer;
+  }
+}
