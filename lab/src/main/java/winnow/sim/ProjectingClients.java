@@ -227,11 +227,13 @@ final class ProjectingClients {
     int keeper = keepers.isEmpty() ? 1 : keepers.get(rank % keepers.size());
     GroupMessages.Open open =
         new GroupMessages.Open(
-            GroupKeepers.nameOf(layout, slice, projection.slices(), state), WantedGroups.ALL.inSlice(slice, projection.slices()),
+            GroupKeepers.nameOf(layout, slice, projection.slices(), state),
+            WantedGroups.ALL.inSlice(slice, projection.slices()),
             Expr.Literal.TRUE,
             Fragment.of(
                 new Plan.Input(0, layout.types()),
-                new Bindings(Bindings.NONE.arguments(), watermark, "UTC", 0, 0, Map.of())), 16 << 10);
+                new Bindings(Bindings.NONE.arguments(), watermark, "UTC", 0, 0, Map.of())),
+            16 << 10);
     return host.network()
         .call(keeper, open, CALL_MILLIS)
         .thenCompose(

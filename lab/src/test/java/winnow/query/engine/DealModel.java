@@ -25,7 +25,13 @@ record DealModel(long watermark, List<DealModel.Deal> sent, int expired, long fl
     String sql() {
       return "('%s'::date, %d, %d, %s, '%s', %s::bigint, '%1$s %02d:30+00'::timestamptz)"
           .formatted(
-              day, id, version, cancelled, account, quantity == 0 ? "NULL" : "(" + quantity + ")", Math.floorMod(5 * id + 7 * version, 24));
+              day,
+              id,
+              version,
+              cancelled,
+              account,
+              quantity == 0 ? "NULL" : "(" + quantity + ")",
+              Math.floorMod(5 * id + 7 * version, 24));
     }
   }
 

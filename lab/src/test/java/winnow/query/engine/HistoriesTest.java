@@ -11,15 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
-import winnow.lab.cluster.KeptViews;
-import winnow.lab.cluster.Pause;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.KeptViews;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 import winnow.node.EmbeddedNode;
@@ -31,13 +32,16 @@ import winnow.node.EmbeddedNode;
 class HistoriesTest {
   private static final int STEPS = 70;
   private static final int RECENT_WATERMARKS = 5;
-  
+
   /** No row has expired by then, and a new block begins. */
   private static final int SWAP_STEP = 3 * RECENT_WATERMARKS;
 
   private static final List<String> EXPIRED = List.of("72000");
   private static final String[] SETTINGS = {
-    "extent.rows=" + RandomHistory.EXTENT_ROWS, "expiry.graceMillis=100", "query.fewGroups=8"
+    "extent.rows=" + RandomHistory.EXTENT_ROWS,
+    "expiry.graceMillis=100",
+    "query.fewGroups=8",
+    "learn.leastRows=1"
   };
   private static final Pattern TABLE = Pattern.compile("(\\w+)\\.deals");
 
@@ -74,6 +78,17 @@ class HistoriesTest {
       SELECT date_trunc('week', at), sum(quantity) FROM @.deals d GROUP BY 1"""
           .lines()
           .toList();
+
+  /** No view answers these, so they have projections learnt for them. */
+  private static final List<String> LEARNT =
+      """
+      SELECT sum(id), min(version) FROM @.deals d WHERE account = 'B'
+      SELECT version, sum(CASE WHEN account < 'C' THEN quantity ELSE -quantity END) FROM @.deals d WHERE day = :open GROUP BY 1"""
+          .lines()
+          .toList();
+
+  private static final List<String> ANSWERED_BY_KEEPERS =
+      Stream.concat(MATCHED.stream(), LEARNT.stream()).toList();
 
   private static final List<String> KEPT_SCHEMAS = List.of("public", "latest");
 
@@ -151,10 +166,14 @@ class HistoriesTest {
             Question dated = dated(question, history);
             Readers readers = new Readers(random.nextBoolean() ? first : second, plain, block);
             // The views of the table that was swapped out are gone, and with them their past.
-            Predicate<DealModel> isThere = then -> !(dated.namesView() && history.isBeforeSwap(then));
+            Predicate<DealModel> isThere =
+                then -> !(dated.namesView() && history.isBeforeSwap(then));
             compareLive(readers, dated, past.getFirst(), ofBlock);
             for (DealModel then :
-                past.stream().limit(asksAll ? past.size() : RECENT_WATERMARKS).filter(isThere).toList()) {
+                past.stream()
+                    .limit(asksAll ? past.size() : RECENT_WATERMARKS)
+                    .filter(isThere)
+                    .toList()) {
               Sql.execute(readers.cached, "SET winnow.as_of = " + then.watermark());
               List<String> cached = answer(readers.cached, dated.sql);
               if (asksAll || !cached.equals(expected(readers, dated, then))) {
@@ -171,7 +190,7 @@ class HistoriesTest {
   /** Equal answers would prove nothing if all had come from scans. */
   private static void requireMatches(Connection reader, RandomHistory history) throws SQLException {
     for (String schema : KEPT_SCHEMAS) {
-      for (String report : MATCHED) {
+      for (String report : ANSWERED_BY_KEEPERS) {
         String sql = dated(new Question(report.replace("@", schema)), history).sql;
         for (int tries = 0; !KeptViews.answer(reader, sql); tries++) {
           assertThat(tries).as("no keeper answers %s", sql).isLessThan(200);
@@ -185,7 +204,8 @@ class HistoriesTest {
   private static void forEachView(Connection writer, String statement) throws SQLException {
     for (String schema : KEPT_SCHEMAS) {
       for (String view : VIEWS) {
-        Sql.execute(writer, statement.formatted(schema + VIEWS.indexOf(view), view.replace("@", schema)));
+        Sql.execute(
+            writer, statement.formatted(schema + VIEWS.indexOf(view), view.replace("@", schema)));
       }
     }
   }
@@ -196,7 +216,8 @@ class HistoriesTest {
       REPORTS.forEach(report -> questions.add(new Question(report.replace("@", schema))));
     }
     for (String schema : KEPT_SCHEMAS) {
-      MATCHED.forEach(report -> questions.add(new Question(report.replace("@", schema))));
+      ANSWERED_BY_KEEPERS.forEach(
+          report -> questions.add(new Question(report.replace("@", schema))));
       questions.add(new Question("SELECT count(d.*) FROM " + schema + ".deals d"));
       for (String view : VIEWS) {
         String name = schema + VIEWS.indexOf(view);
@@ -218,12 +239,13 @@ class HistoriesTest {
         question.sql.replace(":open", day), question.spelledOut.replace(":open", day));
   }
 
-  private void compareLive(Readers readers, Question question, DealModel now, DealModel ofBlock) throws SQLException {
- Sql.execute(readers.cached, "RESET winnow.as_of");
+  private void compareLive(Readers readers, Question question, DealModel now, DealModel ofBlock)
+      throws SQLException {
+    Sql.execute(readers.cached, "RESET winnow.as_of");
     assertThat(answer(readers.cached, question.sql))
         .as("%s, live at %d", question.sql, now.watermark())
         .isEqualTo(expected(readers, question, now));
-  
+
     List<String> inBlock = answer(readers.block, question.sql);
     Sql.execute(readers.block, "ROLLBACK TO sound");
     compare(inBlock, readers, question, now, ofBlock);

@@ -38,7 +38,7 @@ class KeeperRaceTest {
               .orElseThrow();
       try (Connection db = cluster.connect(reader)) {
         List<String> ids = rows(db, "SELECT id FROM sys.nodes ORDER BY length(sql), sql");
-// In a block no read waits for the ledger, whose leader the keeper may be.
+        // In a block no read waits for the ledger, whose leader the keeper may be.
         execute(db, "BEGIN; DECLARE c CURSOR FOR SELECT account FROM p");
         int paused = keeperOf(ids, db);
         Set<String> seen = new HashSet<>(rows(db, "FETCH 10 FROM c"));
@@ -46,8 +46,8 @@ class KeeperRaceTest {
         assertThat(promptly(db, REPORT)).containsExactly("2|6");
         int killed = keeperOf(ids, db);
         assertThat(killed).isNotEqualTo(paused);
-        for (List<String> more; !(more = promptly(db, "FETCH 10000 FROM c")).isEmpty(); ) {
-          assertThat(more).allMatch(seen::add);
+        for (int fetched = 0; fetched < GROUPS; fetched += 10_000) {
+          assertThat(promptly(db, "FETCH 10000 FROM c")).allMatch(seen::add);
         }
         assertThat(seen.size()).isEqualTo(GROUPS);
 
@@ -77,7 +77,8 @@ class KeeperRaceTest {
   /** The place in the cluster of the node that answers the report. */
   private static int keeperOf(List<String> ids, Connection db) throws SQLException {
     String plan = rows(db, "EXPLAIN ANALYZE " + REPORT).toString();
-    assertThat(plan).contains("kept groups on node", "Slices: 1 of 1, further pages: 0, asked: node");
+    assertThat(plan)
+        .contains("kept groups on node", "Slices: 1 of 1, further pages: 0, asked: node");
     String id = plan.replaceAll("(?s).*kept groups on node (\\d+).*", "$1");
     return ids.indexOf(id);
   }

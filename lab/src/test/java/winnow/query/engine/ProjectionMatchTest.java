@@ -1,5 +1,6 @@
 package winnow.query.engine;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 
@@ -19,7 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.cluster.ledger.ProjectionCommand;
 import winnow.lab.cluster.KeptViews;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.Sql;
 import winnow.lab.larchmere.Report;
 import winnow.node.EmbeddedNode;
@@ -269,6 +272,32 @@ class ProjectionMatchTest {
         """
         scan: SELECT lot, count(*) FROM @ GROUP BY 1
         kept: SELECT count(*) FROM @ WHERE id = 7""");
+  }
+
+  @Test
+  void aReadAsksOnlyTheSlicesThatItWants() throws SQLException {
+    execute(
+        db,
+        "INSERT INTO fills (id, version, account, lot, amount) SELECT i, 0, 'A' || i % 997, i % 701, i FROM generate_series(1, 600000) i");
+    declare("SELECT account, lot, count(*), sum(amount) FROM fills GROUP BY 1, 2");
+    long view = requireNonNull(node.ledger().state().catalog().views().get("v0")).id();
+    node.ledger().propose(new ProjectionCommand.SliceView(view, 4)).join();
+    for (int tries = 0; !KeptViews.answer(db, "TABLE v0 LIMIT 1"); tries++) {
+      assertThat(tries).as("the slices are not made").isLessThan(600);
+      Pause.millis(50);
+    }
+    execute(db, ROWS.formatted("2026-03-01"));
+    check(
+        "fills",
+        """
+        kept: SELECT account, lot, sum(amount) FROM @ GROUP BY 1, 2
+        kept: SELECT account, lot, sum(amount) FROM @ GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 9
+        kept: SELECT count(*), sum(s) FROM (SELECT sum(amount) s FROM @ GROUP BY account, lot) g
+        kept: SELECT lot, count(*) FROM @ WHERE account IN ('A1', 'A2', 'A3', 'A4', 'A5') GROUP BY 1""");
+    assertThat(Sql.rows(db, "EXPLAIN ANALYZE TABLE v0").toString())
+        .containsPattern("Slices: 4 of 4, further pages: [1-9]");
+    assertThat(Sql.rows(db, "EXPLAIN ANALYZE SELECT count(*) FROM fills WHERE account = 'A1'"))
+        .contains("  Slices: 1 of 4, further pages: 0, asked: node 1");
   }
 
   @Test

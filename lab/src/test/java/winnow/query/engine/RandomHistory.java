@@ -52,7 +52,8 @@ final class RandomHistory {
   /** Puts a copy of the table in its place. No row may have expired, and no view may read it. */
   void swap() throws SQLException {
     create("copied");
-    Sql.execute(writer, "INSERT INTO copied (%s) SELECT %<s FROM deals".formatted(DealModel.COLUMNS));
+    Sql.execute(
+        writer, "INSERT INTO copied (%s) SELECT %<s FROM deals".formatted(DealModel.COLUMNS));
     // The copy lacks the closed period, for which no row is sent.
     Sql.execute(writer, "SET winnow.check_copies = off");
     Sql.execute(writer, "ALTER TABLE deals RENAME TO former; ALTER TABLE copied RENAME TO deals");

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Column;
@@ -16,7 +15,6 @@ import winnow.query.engine.kept.KeptAggregate;
 import winnow.query.engine.kept.ViewLayouts;
 import winnow.query.engine.kept.WantedGroups;
 import winnow.query.exec.Typing;
-import winnow.query.exec.memory.Ticket;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
@@ -67,8 +65,6 @@ final class KeptPlans {
   /** For each bound aggregate, those that have not yet failed, from the cheapest on. */
   private final IdentityHashMap<Plan, List<Choice>> choices = new IdentityHashMap<>(4);
 
-  
-
   private KeptPlans(Query query, boolean mayRun) {
     this.query = query;
     this.mayRun = mayRun;
@@ -90,16 +86,15 @@ final class KeptPlans {
         plan instanceof Plan.Aggregate aggregate ? KeptAggregate.of(aggregate) : null;
     if (asked != null && plan instanceof Plan.Aggregate aggregate) {
       choose(aggregate, asked);
- if (mayRun) {
- Lessons.note(query, aggregate, asked, choices.containsKey(aggregate));
-}
+      if (mayRun) {
+        Lessons.note(query, aggregate, asked, choices.containsKey(aggregate));
+      }
     } else {
       plan.children().forEach(this::find);
     }
   }
 
-  private void choose(
-      Plan.Aggregate aggregate, KeptAggregate asked) {
+  private void choose(Plan.Aggregate aggregate, KeptAggregate asked) {
     // Groups are kept by floor. Once that is forgotten, only the table can tell what is answerable.
     if (!query.state().catalog().floorOf(asked.table()).isWholeAt(query.watermark())
         || asked.terms().stream().anyMatch(Expr.Literal.class::isInstance)) {

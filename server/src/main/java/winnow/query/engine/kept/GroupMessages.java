@@ -22,12 +22,7 @@ public final class GroupMessages {
    * @param roomBytes more rows do not come with the answer, so that the asker can make room first
    */
   public record Open(
-      String name,
-      
-      @Nullable WantedGroups wanted,
-      Expr onKeys,
-      Fragment page,
-      int roomBytes)
+      String name, @Nullable WantedGroups wanted, Expr onKeys, Fragment page, int roomBytes)
       implements Request<Opened> {
     @Override
     public Lane lane() {
@@ -40,7 +35,7 @@ public final class GroupMessages {
    *
    * @param pageEnds the position at which each page ends; none if the rows are here
    */
-  public record Opened( List<Batch> rows, long read, long[] pageEnds) {}
+  public record Opened(List<Batch> rows, long read, long[] pageEnds) {}
 
   /** Asks for the groups at positions {@code [from, to)}. */
   public record Fetch(long read, long from, long to) implements Request<Fetched> {

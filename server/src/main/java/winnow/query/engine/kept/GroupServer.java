@@ -3,13 +3,12 @@ package winnow.query.engine.kept;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import winnow.query.exec.memory.QueryTask;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.DiskRoom;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
@@ -25,6 +24,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Streams;
 import winnow.query.exec.Workspace;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
@@ -256,7 +256,8 @@ public final class GroupServer {
     List<Batch> rows = new ArrayList<>();
     long bytes = 0;
     for (int page = 0; page < ends.length && bytes <= read.asked.roomBytes(); page++) {
-      long[] ranges = GroupPositions.within(read.ranges, page == 0 ? 0 : ends[page - 1], ends[page]);
+      long[] ranges =
+          GroupPositions.within(read.ranges, page == 0 ? 0 : ends[page - 1], ends[page]);
       for (Batch batch : QueryTask.footprint().holding(() -> page(read, ranges, execution))) {
         rows.add(batch);
         bytes += Vectors.heapBytes(batch);

@@ -19,9 +19,9 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.overlay.Routes;
 
 /**
- * What a coordinator's reads of projections share: whom to ask first, how long to wait, and room for
- * the answers. All coordinators ask a slice's keepers in one order, so that only one has to step at
- * its readers' pace. Safe from any thread.
+ * What a coordinator's reads of projections share: whom to ask first, how long to wait, and room
+ * for the answers. All coordinators ask a slice's keepers in one order, so that only one has to
+ * step at its readers' pace. Safe from any thread.
  */
 public final class KeeperCalls {
   static final long CALL_TIMEOUT_MILLIS = 60_000;
@@ -147,8 +147,8 @@ public final class KeeperCalls {
   }
 
   /**
-   * Whether a projection of these tables has begun to answer since a time. It is false for the first
-   * second, so that one which comes and goes causes few fresh starts.
+   * Whether a projection of these tables has begun to answer since a time. It is false for the
+   * first second, so that one which comes and goes causes few fresh starts.
    */
   public boolean hasNews(Set<Long> tables, long sinceMillis) {
     return host.nowMillis() - sinceMillis >= NEWS_MILLIS

@@ -12,8 +12,8 @@ import winnow.base.host.Loop;
 
 /**
  * Opens a read at the first of a slice's keepers that can. The next is asked as soon as one refuses
- * or fails, and also when one is late. The reader's thread makes the first call, and the rest
- * is done on a light loop.
+ * or fails, and also when one is late. The reader's thread makes the first call, and the rest is
+ * done on a light loop.
  */
 final class KeeperRace {
   record Winner(int keeper, GroupMessages.Opened opened) {}
@@ -41,8 +41,8 @@ final class KeeperRace {
   }
 
   /**
-   * Gives null if every keeper refuses, fails or seems to be gone. Completing it with null gives the
-   * race up.
+   * Gives null if every keeper refuses, fails or seems to be gone. Completing it with null gives
+   * the race up.
    */
   static CompletableFuture<@Nullable Winner> start(
       KeeperCalls calls, List<Integer> keepers, GroupMessages.Open open, IntConsumer onAsking) {

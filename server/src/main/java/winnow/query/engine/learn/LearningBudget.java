@@ -19,7 +19,7 @@ import winnow.cluster.ledger.ProjectionCommand;
 final class LearningBudget {
   static final int MOST_PER_TABLE = 32;
   private static final int MOST_PER_ROLE = ProjectionCommand.MOST / 2;
-  static final int MOST_SLICES = 1;
+  static final int MOST_SLICES = 64;
   static final int COPIES = 3;
 
   /** A slice is meant to have no more than this, and its keepers together to use half a core. */

@@ -128,8 +128,8 @@ public final class Ticket implements AutoCloseable {
    * @param mayNeedLess ends the wait without a turn. If it waits again, its age still counts.
    */
   public void awaitRestart(BooleanSupplier mayNeedLess) {
-hasRestarted = true;
- try {
+    hasRestarted = true;
+    try {
       await(mayNeedLess);
       if (guess != null && guess.get().compareTo(size) < 0 && !tryEnter(Size.QUICK)) {
         await(mayNeedLess);
