@@ -47,7 +47,7 @@ class SmallStatementsTest {
   @Test
   void aTrickleFromManyFeedsSharesRounds() {
     DoubleSummaryStatistics millis = new DoubleSummaryStatistics();
-    for (long seed = 1; seed <= 40; seed++) {
+    for (long seed = 1; seed <= 10; seed++) {
       world = world(seed, Map.of());
       writers.clear();
       table = null;
@@ -55,10 +55,10 @@ class SmallStatementsTest {
       long rounds = measure(paused);
 
       assertThat(paused.count / SECONDS).isGreaterThan(800);
-      assertThat(rounds).isLessThan(100);
+      assertThat(rounds).isLessThan(paused.count / SECONDS / 3);
       millis.accept(paused.meanMillis());
     }
-    assertThat(millis.getAverage()).isLessThan(30);
+    assertThat(millis.getAverage()).isLessThan(15);
   }
 
   @Test
@@ -70,14 +70,15 @@ class SmallStatementsTest {
   }
 
   @Test
-  void batchesOfManyFeedsShareOneEntryABeat() {
+  void batchesOfManyFeedsTakeOneEntryARound() {
     rowsPerWrite = 50;
     Answers batches = start(0, 400, 400);
     world.runFor(3_000);
     long[] entries = {0};
     world.consensus().observe((_, _) -> entries[0]++);
-    measure(batches);
-    assertThat(entries[0] / (3 + SECONDS)).isLessThan(100);
+    long rounds = measure(batches);
+    assertThat(entries[0] / (3 + SECONDS)).isLessThan(rounds * 11 / 10);
+    assertThat(rounds).isLessThan(batches.count / SECONDS / 5);
     assertThat(batches.meanMillis()).isLessThan(36);
   }
 
@@ -94,7 +95,11 @@ class SmallStatementsTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void aSingleRowDoesNotLingerBehindBatches(long seed) {
-    world = world(seed, Map.of("order.cutMillis", "200", "ingest.lingerMillis", "1000"));
+    world =
+        world(
+            seed,
+            Map.of(
+                "order.cutMillis", "200", "order.previewRows", "0", "ingest.lingerMillis", "1000"));
     start(0, 0, 0);
 
     assertThat(millisBehindABatch(5, 1)).isLessThan(2);

@@ -57,6 +57,12 @@ public record DataPath(
     TableSizes.serve(host, ledger, store.shelf(), judging);
     Census.serve(host, ledger, stock);
     return new DataPath(
-        host, Writer.start(host, ledger, reports), store, judging, repair, store.health(), stock);
+        host,
+        Writer.start(host, ledger, judging.writersReports()),
+        store,
+        judging,
+        repair,
+        store.health(),
+        stock);
   }
 }

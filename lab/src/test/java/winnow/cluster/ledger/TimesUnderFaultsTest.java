@@ -175,7 +175,8 @@ class TimesUnderFaultsTest {
     observeSteps(
         (step, before) -> {
           Step old =
-              new Step(step.coverage(), step.numbering(), step.seal(), step.observation(), false);
+              new Step(
+                  step.coverage(), step.numbering(), step.seal(), step.observation(), false, null);
           LedgerState after = old.apply(before);
           if (after.order().numbered() > before.order().numbered()) {
             Stamp stamp = after.timeline().recent().getLast();

@@ -44,7 +44,7 @@ class JudgingThreadsTest {
       Table table = world.consensus().state().catalog().table(id);
       world.runFor(1_000);
       loopsWithWork.clear();
-      Batch rows = Batch.of(LongColumn.of(LongStream.range(0, 1000).toArray()));
+      Batch rows = Batch.of(LongColumn.of(LongStream.range(0, 10_000).toArray()));
       long end = world.await(writers.getFirst().write(1, table, rows));
       world.runUntil(() -> world.consensus().state().watermark() == end, 1_000);
       assertThat(loopsWithWork).filteredOn(name -> name.matches("judge-\\d")).hasSize(used);

@@ -59,6 +59,7 @@ public enum Setting {
   ORDER_BACKLOG_KEYS("order.backlogKeys", 50_000),
   ORDER_CUT_MILLIS("order.cutMillis"),
   ORDER_PACE_MILLIS("order.paceMillis"),
+  ORDER_PREVIEW_ROWS("order.previewRows", 16_384),
   ORDER_WINDOW_ROWS("order.windowRows", 200_000),
   PROJECTION_RUN_ROWS("projection.runRows", 4 << 20),
   QUERY_CACHE_BYTES("query.cacheBytes"),

@@ -68,6 +68,13 @@ public sealed interface OrderCommand extends Command {
     public boolean isEmpty() {
       return lengths.isEmpty() && joints.isEmpty() && backlog.isEmpty();
     }
+
+    /** The round that these rows would make, if they were the next entry. It must number some. */
+    public Round roundAfter(LedgerState state) {
+      NextRound round = new NextRound(state);
+      round.add(this);
+      return round.finish(true).order().uncovered().getLast();
+    }
   }
 
   /**
@@ -78,26 +85,43 @@ public sealed interface OrderCommand extends Command {
   record Coverage(long round, RoaringBitmap losers) {}
 
   /**
+   * The verdicts that key shards gave before the round was numbered. They hold for just these rows
+   * with just these numbers, judged by this key map.
+   */
+  record Previewed(List<Round.Slice> slices, long mapVersion, RoaringBitmap losers) {
+    private LedgerState cover(LedgerState state) {
+      List<Round> uncovered = state.order().uncovered();
+      return uncovered.size() == 1
+              && uncovered.getFirst().slices().equals(slices)
+              && uncovered.getFirst().keyMap().version() == mapVersion
+          ? OrderCommand.cover(state, uncovered.getFirst(), losers)
+          : state;
+    }
+  }
+
+  /**
    * The leader's entry: it covers finished rounds, numbers rows onto the order's tail, and stamps
    * the timeline.
    *
    * @param seal whether the tail then becomes a round
    * @param onlyOnTime whether it leaves its rows to a later entry if their stamp would be {@link
    *     Timeline#isEarlyFor too early}. The entries of releases up to 0.5.0 do not.
+   * @param previewed covers the new round too, unless that turns out to be another
    */
   record Step(
       List<Coverage> coverage,
       Numbering numbering,
       boolean seal,
       WatermarkObservation observation,
-      boolean onlyOnTime)
+      boolean onlyOnTime,
+      @Nullable Previewed previewed)
       implements OrderCommand {
     public Step(
         List<Coverage> coverage,
         Numbering numbering,
         boolean seal,
         WatermarkObservation observation) {
-      this(coverage, numbering, seal, observation, true);
+      this(coverage, numbering, seal, observation, true, null);
     }
 
     @Override
@@ -112,6 +136,7 @@ public sealed interface OrderCommand extends Command {
       NextRound round = new NextRound(cover(state, coverage));
       round.add(rows);
       LedgerState next = round.finish(seal);
+      next = previewed == null ? next : previewed.cover(next);
       return next.with(
           state
               .timeline()

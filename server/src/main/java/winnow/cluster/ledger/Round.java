@@ -15,6 +15,14 @@ public record Round(long number, long firstSeq, long endSeq, List<Slice> slices,
       return to - from;
     }
 
+    private boolean isNumberedIn(LedgerState state) {
+      Extent known = state.extents().unfrozen().get(extent);
+      return known != null
+          && known.rows() >= to
+          && known.seqs().seqAt(from) == firstSeq
+          && known.seqs().seqAt(to - 1) == firstSeq + rows() - 1;
+    }
+
     Slice upTo(int end) {
       return new Slice(extent, table, from, end, firstSeq);
     }
@@ -22,5 +30,12 @@ public record Round(long number, long firstSeq, long endSeq, List<Slice> slices,
 
   public int rows() {
     return Math.toIntExact(endSeq - firstSeq);
+  }
+
+  /** For one that was made ahead of the ledger: whether that has just covered these very rows. */
+  public boolean isLastCoveredIn(LedgerState state) {
+    return state.order().firstUncoveredRound() == number + 1
+        && state.watermark() == endSeq
+        && slices.stream().allMatch(slice -> slice.isNumberedIn(state));
   }
 }

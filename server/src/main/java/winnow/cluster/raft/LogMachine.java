@@ -23,6 +23,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.LightLoops;
 
 /** Ratis's state machine. It keeps no state of its own, and hands what is committed to a sink. */
 final class LogMachine extends BaseStateMachine {
@@ -146,7 +147,7 @@ final class LogMachine extends BaseStateMachine {
       return DONE;
     }
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
-    sink.commit(new LedgerEntry(entry.getTerm(), entry.getIndex(), bytes));
+    LightLoops.carry(() -> sink.commit(new LedgerEntry(entry.getTerm(), entry.getIndex(), bytes)));
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return DONE;
   }

@@ -1,7 +1,10 @@
 package winnow.cluster.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +20,10 @@ import winnow.base.host.Shortage;
  * descriptors stops no commit.
  */
 final class MarkWriter {
+  /** Between two marks that nobody awaits, or each entry would cost the leader a second sync. */
+  private static final Duration REST = Duration.ofMillis(100);
+
+  private final CountDownLatch closing = new CountDownLatch(1);
   private final Disk disk;
   private final Consumer<Throwable> onLateFailure;
 
@@ -62,6 +69,7 @@ final class MarkWriter {
 
   /** Waits for the last write, which must not reach the file of a later run of Raft. */
   void close() {
+    closing.countDown();
     background.close();
     synchronized (this) {
       if (file != null) {
@@ -79,6 +87,7 @@ final class MarkWriter {
     } catch (UncheckedIOException failure) {
       onLateFailure.accept(failure);
     }
+    var _ = Uninterruptibles.awaitUninterruptibly(closing, REST);
   }
 
   private synchronized void write() {

@@ -89,7 +89,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
       roster.noteCommitted(record.settledIn(clusterId));
     }
     host.network().identify(clusterId, papers.member(), roster);
-    loop = host.loop("ledger");
+    loop = host.lightLoop("ledger");
     chores = host.loop("ledger-chores");
     RaftFolder folder = new RaftFolder(host.disk(), paths.data().toAbsolutePath());
     RestartNote note = RestartNote.open(paths, papers.identity(), roster.incarnations());

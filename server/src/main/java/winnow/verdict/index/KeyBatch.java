@@ -130,6 +130,22 @@ final class KeyBatch {
     }
   }
 
+  /** For rows that no filter has taken in: those whose hash an earlier one has are suspects. */
+  void suspectRepeats() {
+    int[] earlier = new int[Integer.highestOneBit(4 * rows() + 1)];
+    for (int row = 0; row < rows(); row++) {
+      int slot = (int) hashes[row] & (earlier.length - 1);
+      while (earlier[slot] != 0 && hashes[earlier[slot] - 1] != hashes[row]) {
+        slot = (slot + 1) & (earlier.length - 1);
+      }
+      if (earlier[slot] != 0) {
+        passed[row] = true;
+        rose[row] = false;
+      }
+      earlier[slot] = row + 1;
+    }
+  }
+
   boolean isVersioned(int piece) {
     int row = firstRows[piece];
     return row < firstRows[piece + 1]

@@ -221,6 +221,49 @@ public final class KeyIndex implements AutoCloseable {
     return inconsistent;
   }
 
+  /**
+   * Finds the rows that would lose if they were judged next, and changes nothing.
+   *
+   * @param fromSeq the number up to which it must have judged
+   * @return false if it has judged more or less, or the rows are too many or have versions
+   * @throws KeySums.Mismatch if a piece is wrong
+   */
+  public boolean preview(long fromSeq, List<? extends HeldKeys> pieces, LongConsumer losers) {
+    List<KeyBatch> batches = new ArrayList<>();
+    KeyBatch.forEach(pieces, hash, () -> BATCH_ROWS, batches::add);
+    if (batches.size() > 1 || batches.stream().anyMatch(KeyBatch::hasVersions)) {
+      return false;
+    }
+    boolean[] inStep = {false};
+    Runnable search =
+        () -> {
+          inStep[0] = judged == fromSeq;
+          if (inStep[0]) {
+            batches.forEach(batch -> preview(batch, losers));
+          }
+        };
+    judging.inTurn(() -> guard.unlocked(search));
+    return inStep[0];
+  }
+
+  private void preview(KeyBatch batch, LongConsumer losers) {
+    rising.compare(batch);
+    for (int from = 0; from < batch.rows(); from += CHUNK_ROWS) {
+      int first = from;
+      guard.locked(
+          () -> {
+            for (int row = first; row < Math.min(batch.rows(), first + CHUNK_ROWS); row++) {
+              batch.passed[row] =
+                  !batch.rose[row] && runs.filter().mayContain(fingerprint(batch.hashes[row]));
+            }
+          });
+    }
+    batch.suspectRepeats();
+    Wanted suspects = batch.suspects(fingerprintBits);
+    judging.find(suspects, batch.replayed());
+    var _ = Rulings.on(batch, suspects, judged, losers, new TreeSet<>());
+  }
+
   /** As {@link #judge(List, LongConsumer)}, for one piece. Returns whether it was consistent. */
   public boolean judge(KeyPiece piece, LongConsumer losers) {
     return judge(List.of(piece), losers).isEmpty();

@@ -4,6 +4,7 @@ import static winnow.verdict.index.KeyBytes.putNumber;
 
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 
@@ -140,6 +141,14 @@ public final class KeyPack {
       sections.accept(new Section(head, rows, sum, keyBytes, start, end), label);
       start = end;
     }
+  }
+
+  /** The sums of a pack that was made as if its rows' numbers were their offsets. */
+  public static int[] numberedSums(byte[] pack, int[] sums, long extent, long seqBase) {
+    int shift = KeySums.origin(extent, seqBase) - KeySums.origin(extent, 0);
+    IntStream.Builder numbered = IntStream.builder();
+    open(pack, sums, 0, extent, 0, (keys, _) -> numbered.add(keys.sum() + keys.rows() * shift));
+    return numbered.build().toArray();
   }
 
   private record Head(

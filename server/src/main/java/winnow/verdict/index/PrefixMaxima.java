@@ -70,6 +70,11 @@ final class PrefixMaxima {
     }
   }
 
+  /** Whether a row's key is above its prefix's maximum, or has none. */
+  boolean isAbove(byte[] keys, int[] starts, int row) {
+    return placeOf(keys, starts[row], length(keys, starts, row)) >= 0;
+  }
+
   /**
    * Notes how many new keys rose and how many did not. Returns whether it is still worth having.
    */

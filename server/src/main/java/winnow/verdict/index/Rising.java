@@ -89,6 +89,21 @@ final class Rising {
     }
   }
 
+  /** Notes which of a batch's keys are above the maxima, and leaves those as they are. */
+  void compare(KeyBatch batch) {
+    byte[] keys = null;
+    for (int first = 0, end; first < batch.pieces.size(); first = end) {
+      end = batch.endOfTable(first);
+      PrefixMaxima maxima = byTable.get(batch.pieces.get(first).table());
+      if (maxima != null) {
+        keys = keys == null ? PackedKeys.inDigitOrder(batch.keys) : keys;
+        for (int row = batch.firstRows[first]; row < batch.firstRows[end]; row++) {
+          batch.rose[row] = maxima.isAbove(keys, batch.keys.offsets(), row);
+        }
+      }
+    }
+  }
+
   /** Notes how many of a table's new keys rose, and how many did not. */
   void earn(long table, int risen, int others) {
     PrefixMaxima maxima = byTable.get(table);

@@ -30,15 +30,24 @@ final class Cutter {
 
   private static final long CAUTION_MILLIS = 3_000;
 
+  /** Rows can be previewed only once all others have their verdicts. They wait this long for it. */
+  private static final long PREVIEW_WAIT_MILLIS = 50;
+
   /**
    * What an entry does besides covering rounds.
    *
    * @param afterTail whether another entry must first make a round of the tail
+   * @param preview whether the entry first waits for a {@link Preview} of the rows
    */
-  record Cut(Numbering rows, boolean seal, boolean afterTail) {}
+  record Cut(Numbering rows, boolean seal, boolean afterTail, boolean preview) {
+    Cut(Numbering rows, boolean seal, boolean afterTail) {
+      this(rows, seal, afterTail, false);
+    }
+  }
 
   private final Intake intake;
   private final Grants grants;
+  private final Previews previews;
   private long roundMillis = Long.MIN_VALUE / 2;
   private long spacingMillis;
   private boolean hasCovered;
@@ -50,7 +59,8 @@ final class Cutter {
    */
   private boolean blocked;
 
-  Cutter(Intake intake, Grants grants) {
+  Cutter(Intake intake, Grants grants, Previews previews) {
+    this.previews = previews;
     this.intake = intake;
     this.grants = grants;
   }
@@ -71,16 +81,6 @@ final class Cutter {
     return pace.cutMillis() > 0
         && (hasCovered || !pace.large())
         && now - slowAtMillis > CAUTION_MILLIS;
-  }
-
-  /** Whether nobody waits for the watermark, to read or for credit. */
-  boolean hasTime(LedgerState state) {
-    Order order = state.order();
-    return !blocked
-        && !grants.pace(state).large()
-        && awaitedSeq <= order.watermark()
-        && order.backlog().isEmpty()
-        && order.numbered() - order.watermark() < grants.coldRows(state);
   }
 
   private static double mostSlices(Pace pace) {
@@ -107,6 +107,15 @@ final class Cutter {
     // A tail is begun only with room to grow, or most would end early, each in an extra round.
     long room = watermark + grants.coldRows(state) / (hasTail ? 1 : 2) - order.numbered();
     noteWait(waitedMillis, now);
+    if (!hasTail && waitedMillis < PREVIEW_WAIT_MILLIS && previews.canAsk(state, rows)) {
+      if (!order.uncovered().isEmpty() || now < roundDueMillis(state, open)) {
+        return null;
+      }
+      blocked = false;
+      roundMillis = now;
+      spacingMillis = pace.leastMillis();
+      return new Cut(intake.serve(rows), true, false, true);
+    }
     boolean fits = isQuick(pace, now) && count <= room;
     blocked = !intake.isEmpty() && (blocked || !fits);
     if (now < roundDueMillis(state, open) || (pace.large() && open.size() >= OPEN_ROUNDS)) {

@@ -24,7 +24,7 @@ public sealed interface Report {
       this(extent, boundaries, Long.MAX_VALUE, false);
     }
 
-    int rows() {
+    public int rows() {
       return boundaries[boundaries.length - 1];
     }
 

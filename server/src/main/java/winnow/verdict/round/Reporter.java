@@ -5,7 +5,10 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Host;
@@ -31,6 +34,7 @@ final class Reporter implements Reports {
   private static final int PACES_BEFORE_REPEAT = 4;
   private static final int MAX_DOUBLINGS = 2;
   private static final long GATHER_MILLIS = 15;
+  private static final long UNHURRIED_MILLIS = 20;
 
   /** How often a node that gets reports is asked how far behind it is. */
   private static final long ECHO_MILLIS = 250;
@@ -59,6 +63,9 @@ final class Reporter implements Reports {
 
   /** By extent id for lengths, and by {@link Answer} for verdicts. */
   private final Map<Object, Sent> unsettled = new LinkedHashMap<>();
+
+  private final Queue<Runnable> unhurried = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean unhurriedAreDue = new AtomicBoolean();
 
   private final AnswerTimes delays;
   private final ReportBuffer fresh;
@@ -91,12 +98,38 @@ final class Reporter implements Reports {
 
   @Override
   public void submit(Report report) {
+    if (report instanceof Report.Verdict
+        && isSettled(report, ledger.state())
+        && routes.isDirect()) {
+      takeUpLater(() -> fresh.add(List.of(report), 0));
+      return;
+    }
     loop.execute(
         () -> {
           int relay = routes.seating().relayOf(ledger.self());
           fresh.add(List.of(report), holdMillis(relay == ledger.self() ? ledger.leader() : relay));
           remember(report);
         });
+  }
+
+  @Override
+  public void repeat(Report report) {
+    takeUpLater(() -> remember(report));
+  }
+
+  /** Nobody waits for these, so many share one wake-up and one message. */
+  private void takeUpLater(Runnable task) {
+    unhurried.add(task);
+    if (!unhurriedAreDue.getAndSet(true)) {
+      loop.after(UNHURRIED_MILLIS, this::takeUpUnhurried);
+    }
+  }
+
+  private void takeUpUnhurried() {
+    unhurriedAreDue.set(false);
+    for (Runnable task; (task = unhurried.poll()) != null; ) {
+      task.run();
+    }
   }
 
   @Override
@@ -153,7 +186,7 @@ final class Reporter implements Reports {
     }
   }
 
-  private void repeat() {
+  private void repeatOverdue() {
     LedgerState state = ledger.state();
     long now = host.nowMillis();
     boolean newLeader = ledger.leader() != lastLeader;
@@ -181,7 +214,7 @@ final class Reporter implements Reports {
   /** A leader that lags is about to hand over, and its heir has none of the reports. */
   private void lookLater() {
     boolean handsOver = ledger.state().cluster().lags(lastLeader);
-    loop.after(handsOver ? HAND_OVER_LOOK_MILLIS : REPEAT_MILLIS / 2, this::repeat);
+    loop.after(handsOver ? HAND_OVER_LOOK_MILLIS : REPEAT_MILLIS / 2, this::repeatOverdue);
   }
 
   /** On the overlay repeats grow rarer, since a slow round has every node make them at once. */

@@ -8,6 +8,9 @@ public interface Reports {
    */
   void submit(Report report);
 
+  /** The same for a report that the caller itself sends for the first time. */
+  void repeat(Report report);
+
   /** Stops repeating the verdicts submitted so far for exactly this range. */
   void withdrawVerdicts(long hashFrom, long hashTo);
 }

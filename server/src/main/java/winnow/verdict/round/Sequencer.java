@@ -62,7 +62,7 @@ public final class Sequencer {
   private static final long IDLE_MILLIS = 100;
 
   private final class Entry {
-    final VerdictTally tally = new VerdictTally(this::countsAlone);
+    VerdictTally tally = new VerdictTally(this::countsAlone);
     final Rechecks rechecks =
         new Rechecks(host, loop, () -> wakeAt(nextEntryMillis), Sequencer.this::orderRebuild);
     final long sinceMillis;
@@ -104,7 +104,7 @@ public final class Sequencer {
   private final BacklogQueue backlog;
   private final Intake intake;
   private final Cutter cutter;
-  private final Gathering gathering;
+  private final Previews previews;
   private final RebuildOrders rebuilds;
   private final AbsentCopies absent;
   private final TreeMap<Long, Entry> rounds = new TreeMap<>();
@@ -114,8 +114,15 @@ public final class Sequencer {
   private long nextEntryMillis;
   private @Nullable CompletableFuture<Long> proposal;
   private long proposedMillis;
+
+  /**
+   * The preview whose verdicts were last proposed, until the ledger shows a round of its number.
+   */
+  private Previews.@Nullable Asked previewed;
+
   private Loop.@Nullable Timer wakeUp;
   private long wakeUpMillis;
+  private boolean advanceQueued;
 
   private Sequencer(Host host, Ledger ledger, Loop loop) {
     this.host = host;
@@ -128,13 +135,13 @@ public final class Sequencer {
     this.rebuilds = new RebuildOrders(host, ledger, loop);
     this.absent = new AbsentCopies(host, loop);
     this.intake = new Intake(backlog);
-    this.cutter = new Cutter(intake, grants);
-    this.gathering = new Gathering(Pace.beatMillis(host.settings()));
+    this.previews = new Previews(host);
+    this.cutter = new Cutter(intake, grants, previews);
   }
 
   /** Starts this node's sequencer, which acts while it leads, and returns the way to the leader. */
   public static Reports start(Host host, Ledger ledger) {
-    Loop loop = host.loop("order");
+    Loop loop = host.lightLoop("order");
     Sequencer sequencer = new Sequencer(host, ledger, loop);
     host.network()
         .listen(Bundle.ToLeader.class, loop, (_, bundle) -> sequencer.take(bundle.reports()));
@@ -142,6 +149,8 @@ public final class Sequencer {
         .serve(
             AskHoldup.class, loop, (_, _) -> CompletableFuture.completedFuture(sequencer.holdup()));
     host.network().listen(Awaited.class, loop, (_, awaited) -> sequencer.hurry(awaited.seq));
+    host.network().listen(Preview.Offer.class, loop, (_, offer) -> sequencer.take(offer));
+    host.network().listen(Preview.Answer.class, loop, (_, answer) -> sequencer.take(answer));
     loop.after(IDLE_MILLIS, sequencer::lookAround);
     return new Reporter(host, ledger, loop);
   }
@@ -178,7 +187,6 @@ public final class Sequencer {
   private void take(List<Report> reports) {
     refresh();
     for (Report report : reports) {
-      gathering.note(report, host.nowMillis());
       switch (report) {
         case Report.Durable durable -> intake.add(durable, state);
         case Report.Whole whole -> intake.add(whole, state);
@@ -186,6 +194,21 @@ public final class Sequencer {
       }
     }
     wakeAt(nextEntryMillis);
+  }
+
+  private void take(Preview.Offer offer) {
+    previews.offer(offer.keys());
+    take(List.of(offer.report()));
+  }
+
+  private void take(Preview.Answer answer) {
+    Previews.Asked asked = previews.asked();
+    if (asked != null && asked.id() == answer.id()) {
+      answer.verdicts().stream()
+          .filter(one -> !rebuilds.distrusts(one))
+          .forEach(asked.tally()::add);
+      advance();
+    }
   }
 
   private void count(Report.Verdict verdict) {
@@ -248,6 +271,10 @@ public final class Sequencer {
       entry.tally.withdrawCopyOf(wrong);
       entry.disputed = true;
     }
+    Previews.Asked asked = previews.asked();
+    if (asked != null) {
+      asked.tally().withdrawCopyOf(wrong);
+    }
     Distrust.raiseOnSupersessions(ledger, loop);
   }
 
@@ -267,10 +294,24 @@ public final class Sequencer {
     for (Round round : order.uncovered()) {
       entry(round.number()).round = round;
     }
+    if (previewed != null && previewed.round().number() < nextRound) {
+      keepForComparing(previewed);
+      previewed = null;
+    }
     while (!rounds.isEmpty()
         && rounds.firstKey() < state.order().firstUncoveredRound()
         && host.nowMillis() - rounds.firstEntry().getValue().sinceMillis > COMPARE_MILLIS) {
       rounds.pollFirstEntry();
+    }
+  }
+
+  /** Every copy still judges a previewed round, and its answer checks the committed one. */
+  private void keepForComparing(Previews.Asked preview) {
+    if (preview.round().isLastCoveredIn(state)) {
+      Entry entry = entry(preview.round().number());
+      entry.round = preview.round();
+      entry.tally = preview.tally();
+      entry.tally.notePreviewed();
     }
   }
 
@@ -279,6 +320,10 @@ public final class Sequencer {
   }
 
   private void wakeAt(long millis) {
+    if (millis <= host.nowMillis()) {
+      advanceSoon();
+      return;
+    }
     if (wakeUp != null) {
       if (wakeUpMillis <= millis) {
         return;
@@ -288,18 +333,35 @@ public final class Sequencer {
     wakeUpMillis = millis;
     wakeUp =
         loop.after(
-            Math.max(0, millis - host.nowMillis()),
+            millis - host.nowMillis(),
             () -> {
               wakeUp = null;
               advance();
             });
   }
 
+  /** Reports that are queued together share an entry. A timer would wake the loop's own thread. */
+  private void advanceSoon() {
+    if (!advanceQueued) {
+      advanceQueued = true;
+      loop.execute(
+          () -> {
+            advanceQueued = false;
+            advance();
+          });
+    }
+  }
+
   private void advance() {
     long now = host.nowMillis();
     if (!ledger.leads()) {
       intake.clear();
-      gathering.served(now);
+      previews.clear();
+      return;
+    }
+    Previews.Asked asked = previews.asked();
+    if (asked != null) {
+      proposeOnceAnswered(asked, now);
       return;
     }
     if (now < nextEntryMillis) {
@@ -312,10 +374,7 @@ public final class Sequencer {
       return;
     }
     refresh();
-    if (now < gathering.untilMillis() && cutter.hasTime(state)) {
-      wakeAt(gathering.untilMillis());
-      return;
-    }
+    previews.follow(state);
     backlog.follow(state);
     List<OrderCommand.Coverage> coverage = finishedRounds(now);
     List<Round> uncovered = state.order().uncovered();
@@ -337,14 +396,14 @@ public final class Sequencer {
       }
       return;
     }
+    if (cut != null && cut.preview()) {
+      wakeAt(previews.ask(state, cut.rows()).untilMillis());
+      return;
+    }
     Pace pace = grants.pace(state);
-    proposedMillis = now;
     nextEntryMillis =
         now + (cutter.isQuick(pace, now) ? pace.cutMillis() : pace.millisAfter(uncovered));
     Numbering rows = cut == null ? Numbering.NONE : cut.rows();
-    if (!rows.isEmpty()) {
-      gathering.served(now);
-    }
     WatermarkObservation observation = observer.now();
     boolean afterTail = cut != null && cut.afterTail();
     if (afterTail
@@ -356,9 +415,33 @@ public final class Sequencer {
       coverage = List.of();
     }
     boolean seal = cut != null && cut.seal();
-    proposal = ledger.propose(new OrderCommand.Step(coverage, rows, seal, observation));
+    propose(new OrderCommand.Step(coverage, rows, seal, observation), now);
+  }
+
+  /** Without the answers in time, the same rows make a round that is judged in the usual way. */
+  private void proposeOnceAnswered(Previews.Asked asked, long now) {
+    RoaringBitmap losers = asked.losers();
+    if (losers == null && now < asked.untilMillis()) {
+      wakeAt(asked.untilMillis());
+      return;
+    }
+    previews.end(losers != null);
+    previewed = losers == null ? null : asked;
+    Round round = asked.round();
+    var verdicts =
+        losers == null
+            ? null
+            : new OrderCommand.Previewed(round.slices(), round.keyMap().version(), losers);
+    propose(
+        new OrderCommand.Step(List.of(), asked.rows(), true, observer.now(), true, verdicts), now);
+  }
+
+  private void propose(OrderCommand.Step step, long now) {
+    Pace pace = grants.pace(state);
+    proposedMillis = now;
+    proposal = ledger.propose(step);
     proposal.whenComplete((_, _) -> loop.execute(() -> rest(pace)));
-    wakeAt(now + patienceMillis);
+    wakeAt(now + host.patience().millis(PROPOSAL_PATIENCE_MILLIS));
   }
 
   /** A large cluster's leader sends each entry to many relays, and must keep time to spare. */

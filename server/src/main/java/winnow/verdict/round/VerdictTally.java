@@ -2,8 +2,10 @@ package winnow.verdict.round;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -18,6 +20,8 @@ final class VerdictTally {
     boolean counts(Round round, KeyMap.Range range, Verdict answer);
   }
 
+  private record Copy(int node, long hashFrom) {}
+
   private final LoneAnswers lone;
 
   /** By the start of the range, each copy's latest answer. */
@@ -26,6 +30,10 @@ final class VerdictTally {
   /** By the start of the range, the answer that was proposed to the ledger. */
   private final Map<Long, Verdict> proposed = new HashMap<>();
 
+  /** The copies whose answers are still those that they gave to a {@link Preview}. */
+  private final Set<Copy> previewers = new HashSet<>();
+
+  private boolean previewed;
   private @Nullable RoaringBitmap losers;
 
   /** The rows of dropped tables, as positions in the round. */
@@ -48,7 +56,16 @@ final class VerdictTally {
     }
   }
 
+  /** The answers so far were previews. Each copy's own judging is yet to be compared with them. */
+  void notePreviewed() {
+    previewed = true;
+    for (List<Verdict> ofRange : answers.values()) {
+      ofRange.forEach(answer -> previewers.add(new Copy(answer.node(), answer.hashFrom())));
+    }
+  }
+
   void add(Verdict verdict) {
+    previewers.remove(new Copy(verdict.node(), verdict.hashFrom()));
     List<Verdict> ofRange = answers.computeIfAbsent(verdict.hashFrom(), _ -> new ArrayList<>());
     ofRange.removeIf(old -> old.node() == verdict.node());
     // Copies that agree share one bitmap, since answers are kept for seconds.
@@ -123,6 +140,8 @@ final class VerdictTally {
     Verdict committed = proposed.get(range.from());
     if (committed != null
         && ofRange.size() >= range.copies().size()
+        && range.copies().stream()
+            .noneMatch(node -> previewers.contains(new Copy(node, range.from())))
         && ofRange.stream().allMatch(answer -> agree(answer, committed))) {
       answers.remove(range.from());
       proposed.remove(range.from());
@@ -136,9 +155,13 @@ final class VerdictTally {
         .toList();
   }
 
-  /** Removes and returns the answers for this range that most of its copies contradict. */
+  /**
+   * Removes and returns the answers for this range that most of its copies contradict. Two previews
+   * that agreed break a tie, which a copy that goes back on its own has made.
+   */
   List<Verdict> takeOutvoted(long hashFrom) {
-    Verdict majority = majority(hashFrom);
+    Verdict most = majority(hashFrom);
+    Verdict majority = most == null && previewed ? proposed.get(hashFrom) : most;
     List<Verdict> ofRange = answers.get(hashFrom);
     if (majority == null || ofRange == null) {
       return List.of();

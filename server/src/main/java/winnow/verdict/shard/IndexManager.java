@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.DiskCalls;
+import winnow.base.host.LightLoops;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -91,11 +92,11 @@ final class IndexManager {
     }
   }
 
-  /** Runs work on the open index, on its judging thread. One piece of work runs at a time. */
-  void work(KeyIndex open, Consumer<KeyIndex> task) {
+  /** Runs work on the open index, on that loop. One piece of work runs at a time. */
+  void work(Loop worker, KeyIndex open, Consumer<KeyIndex> task) {
     working = true;
     run(
-        workers.judging,
+        worker,
         () -> {
           long before = open.likelyDiskBytes();
           task.accept(open);
@@ -250,13 +251,12 @@ final class IndexManager {
     worker.execute(
         () -> {
           WinnowException failure = attempt(task);
-          context
-              .loop()
-              .execute(
-                  () -> {
-                    then.accept(failure);
-                    onChange.run();
-                  });
+          Runnable report =
+              () -> {
+                then.accept(failure);
+                onChange.run();
+              };
+          LightLoops.carry(() -> context.loop().execute(report));
         });
   }
 

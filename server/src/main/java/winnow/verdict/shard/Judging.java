@@ -22,9 +22,11 @@ import winnow.verdict.round.Reports;
 public final class Judging implements KeyLookup {
   private final Shards shards;
   private final Lookups lookups;
+  private final Reports offers;
   private final SupersessionReads supersessions;
 
-  private Judging(Shards shards, Lookups lookups, SupersessionReads supersessions) {
+  private Judging(Shards shards, Lookups lookups, SupersessionReads supersessions, Reports offers) {
+    this.offers = offers;
     this.supersessions = supersessions;
     this.shards = shards;
     this.lookups = lookups;
@@ -41,7 +43,8 @@ public final class Judging implements KeyLookup {
             reports,
             Tuning.of(host),
             room,
-            host.loop("judge"));
+            host.lightLoop("judge"),
+            host.loop("judge-small"));
     KeyReader reader = new KeyReader(store);
     Loop sending = host.loop("judge-shuffle");
     Shards shards = new Shards(context);
@@ -55,7 +58,16 @@ public final class Judging implements KeyLookup {
     new Rechecker(context, shards).start();
     new Placer(context, host.loop("judge-placer")).start();
     Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());
-    return new Judging(shards, lookups, SupersessionReads.start(context, shards));
+    return new Judging(
+        shards,
+        lookups,
+        SupersessionReads.start(context, shards),
+        new KeyOffers(context, reader, sending));
+  }
+
+  /** The way to the leader for this node's writer, which adds the keys to small reports. */
+  public Reports writersReports() {
+    return offers;
   }
 
   /** This node's open ones. */

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.BytesColumn;
 import winnow.cluster.ledger.Bookmark;
+import winnow.cluster.ledger.Round;
 import winnow.verdict.index.HashRange;
+import winnow.verdict.index.HeldKeys;
 import winnow.verdict.index.KeyPack;
 import winnow.verdict.index.KeySums;
 import winnow.verdict.index.Sought;
@@ -48,6 +51,15 @@ final class Messages {
         bytes += 32 + part.pack.length;
       }
       return bytes;
+    }
+
+    /** Passes each range's keys, with its position in the round's key map. */
+    void open(Round of, ObjIntConsumer<HeldKeys> sections) {
+      Round.Slice rows = of.slices().get(slice);
+      long seqBase = rows.firstSeq() - rows.from();
+      for (Part part : parts) {
+        KeyPack.open(part.pack, part.sums, rows.table(), rows.extent(), seqBase, sections);
+      }
     }
   }
 

@@ -21,6 +21,7 @@ import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
 import winnow.verdict.index.KeySums;
 import winnow.verdict.round.Distrust;
+import winnow.verdict.round.Pace;
 import winnow.verdict.round.Report;
 import winnow.verdict.shard.SliceInbox.Arrivals;
 
@@ -33,6 +34,7 @@ final class Shard {
   private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
   private static final int MAX_BATCH_ROUNDS = 256;
   private static final long MAX_BATCH_ROWS = 1 << 15;
+  private static final long SMALL_BATCH_ROWS = 512;
   private static final long RETRY_MILLIS = 200;
   private static final long CAUGHT_UP_MILLIS = 500;
   private static final long LEARNED_MILLIS = 2000;
@@ -114,6 +116,7 @@ final class Shard {
   /** Of the round that the current index has judged in part, if any. */
   private @Nullable Answer begun;
 
+  private boolean workIsSmall;
   private boolean filled;
   private boolean fetching;
   private boolean paused;
@@ -210,6 +213,19 @@ final class Shard {
         && (catchUp.isInDispute(state) || !isFarBehind(state));
   }
 
+  /**
+   * Its index, if that will have judged all rows before a round that is not committed yet when the
+   * {@link ShardContext#smallWork} that is queued is done.
+   */
+  @Nullable KeyIndex readyToPreview(LedgerState state, Round round) {
+    boolean ready =
+        next == round.firstSeq()
+            && !paused
+            && judges(state, round)
+            && (workIsSmall || !indexManager.isWorking());
+    return ready && indexManager.index() == current ? current : null;
+  }
+
   /** Starts again from nothing, unless it has since it gave the answer. */
   void outvoted(LedgerState state, long round) {
     if (round >= emptiedAtRound) {
@@ -277,15 +293,18 @@ final class Shard {
       head = inbox.at(next);
     }
     if (!batch.isEmpty()) {
-      work(index, open -> judge(open, batch));
+      boolean small = rows <= SMALL_BATCH_ROWS && !Pace.isLarge(state.cluster());
+      work(index, small, open -> judge(open, batch));
     } else if (next < state.watermark() && !isExpected(state, head)) {
       fetch(state, index);
     }
   }
 
   /** Keys that differ from their sum are dropped, and so are lacked and asked for again. */
-  private void work(KeyIndex index, Consumer<KeyIndex> task) {
+  private void work(KeyIndex index, boolean small, Consumer<KeyIndex> task) {
+    workIsSmall = small;
     indexManager.work(
+        small ? context.smallWork() : indexManager.workers().judging(),
         index,
         open -> {
           try {
@@ -415,7 +434,7 @@ final class Shard {
               caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
               learnedUntilMillis = context.now() + context.host().patience().millis(LEARNED_MILLIS);
             }
-            work(index, open -> open.adopt(winners));
+            work(index, false, open -> open.adopt(winners));
           }
           onChange.run();
         },

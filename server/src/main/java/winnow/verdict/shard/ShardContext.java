@@ -16,6 +16,7 @@ import winnow.verdict.round.Reports;
  * What the parts of one node's judging share.
  *
  * @param loop directs the shards, and never waits for the disk
+ * @param smallWork judges few keys for all shards, since waking a thread for each would cost more
  */
 record ShardContext(
     Host host,
@@ -24,7 +25,8 @@ record ShardContext(
     Reports reports,
     Tuning tuning,
     DiskRoom room,
-    Loop loop) {
+    Loop loop,
+    Loop smallWork) {
   int self() {
     return ledger.self();
   }

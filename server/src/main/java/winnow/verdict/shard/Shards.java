@@ -21,6 +21,7 @@ import winnow.verdict.index.IndexFiles;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
 import winnow.verdict.round.Outvoted;
+import winnow.verdict.round.Preview;
 import winnow.verdict.round.WillAnswer;
 import winnow.verdict.shard.Messages.Delivery;
 import winnow.verdict.shard.Messages.Progress;
@@ -41,6 +42,7 @@ final class Shards {
 
   private final ShardContext context;
   private final SliceInbox inbox;
+  private final Previewer previewer;
   private final ShardRoom room;
   private final List<IndexManager.Workers> workers = new ArrayList<>();
   private final List<String> stemsAtStart;
@@ -65,6 +67,7 @@ final class Shards {
   Shards(ShardContext context) {
     this.context = context;
     this.inbox = new SliceInbox(context);
+    this.previewer = new Previewer(context, inbox);
     this.room = new ShardRoom(context);
     this.stemsAtStart = IndexFiles.stems(context.host().disk());
   }
@@ -83,6 +86,15 @@ final class Shards {
             WillAnswer.class,
             context.loop(),
             (_, question) -> CompletableFuture.completedFuture(willAnswer(question)));
+    context
+        .network()
+        .listen(
+            Preview.class,
+            context.loop(),
+            (leader, preview) -> {
+              previewer.add(leader, preview, state);
+              stepSoon();
+            });
     context.loop().every(TICK_MILLIS, this::tick);
     context.loop().every(lookMillis(), this::weighLags);
   }
@@ -158,6 +170,7 @@ final class Shards {
       return;
     }
     state = next;
+    previewer.observe(next);
     inbox.observe(next);
     if (hash == null) {
       hash = new KeyHash(next.cluster().hashSeed());
@@ -224,6 +237,7 @@ final class Shards {
         needed = Math.min(needed, shard.next());
       }
     }
+    previewer.step(state, shards);
     inbox.prune(needed);
     if (waiting && !timerSet) {
       timerSet = true;

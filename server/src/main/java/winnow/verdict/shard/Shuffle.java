@@ -59,7 +59,16 @@ final class Shuffle {
   }
 
   void start() {
-    context.ledger().subscribe(loop, _ -> sendNewRounds());
+    context
+        .ledger()
+        .replica()
+        .subscribe(
+            Runnable::run,
+            state -> {
+              if (!state.order().uncovered().isEmpty()) {
+                loop.execute(this::sendNewRounds);
+              }
+            });
   }
 
   /** Looks at the newest state only, since a round that is covered needs no sending. */

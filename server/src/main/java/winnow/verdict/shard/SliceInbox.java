@@ -17,9 +17,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.HeldKeys;
-import winnow.verdict.index.KeyPack;
 import winnow.verdict.shard.Messages.Delivery;
-import winnow.verdict.shard.Messages.Part;
 
 /**
  * The recent rounds, and the keys that have arrived for this node's shards. When it is full it
@@ -96,20 +94,11 @@ final class SliceInbox {
         anyWithheld = true;
         return;
       }
-      Round.Slice slice = round.slices().get(delivery.slice());
       ObjIntConsumer<HeldKeys> keep =
           (keys, range) ->
               requireNonNull(own.get(range), "keys for another node's range")
                   .deliver(delivery.slice(), keys);
-      for (Part part : delivery.parts()) {
-        KeyPack.open(
-            part.pack(),
-            part.sums(),
-            slice.table(),
-            slice.extent(),
-            slice.firstSeq() - slice.from(),
-            keep);
-      }
+      delivery.open(round, keep);
       own.values().forEach(keys -> keys.endDelivery(delivery.slice()));
     }
 
@@ -179,9 +168,7 @@ final class SliceInbox {
     }
     for (Round round : state.order().uncovered()) {
       if (round.number() >= nextRound) {
-        Arrivals arrivals = new Arrivals(round, ownRanges(round.keyMap()));
-        rounds.put(round.firstSeq(), arrivals);
-        roundsByNumber.put(round.number(), arrivals);
+        expect(round);
       }
     }
     nextRound = state.order().nextRound();
@@ -192,6 +179,21 @@ final class SliceInbox {
         unpack(delivery);
       }
     }
+  }
+
+  /** Takes in a round that was covered by the entry that made it, with its keys. */
+  void addCovered(Round round, List<Delivery> deliveries) {
+    if (round.number() >= nextRound) {
+      expect(round);
+      nextRound = round.number() + 1;
+      deliveries.forEach(this::add);
+    }
+  }
+
+  private void expect(Round round) {
+    Arrivals arrivals = new Arrivals(round, ownRanges(round.keyMap()));
+    rounds.put(round.firstSeq(), arrivals);
+    roundsByNumber.put(round.number(), arrivals);
   }
 
   /** Notes that the holders' next turn to send a round has come. */

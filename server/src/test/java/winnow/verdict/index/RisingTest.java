@@ -213,8 +213,12 @@ class RisingTest {
     }
     List<Long> losers = new ArrayList<>();
     BytesColumn column = PackedKeys.of(BytesColumn.of(keys.toArray(String[]::new)));
-    assertThat(index.judge(new KeyPiece(table, first, first, offsets, column), losers::add))
-        .isTrue();
+    KeyPiece piece = new KeyPiece(table, first, first, offsets, column);
+    assertThat(index.preview(first + 1, List.of(piece), losers::add)).isFalse();
+    assertThat(index.preview(first, List.of(piece), losers::add)).isTrue();
+    assertThat(losers).as("previewed").isEqualTo(expected);
+    losers.clear();
+    assertThat(index.judge(piece, losers::add)).isTrue();
     assertThat(losers).isEqualTo(expected);
   }
 

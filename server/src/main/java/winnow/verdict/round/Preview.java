@@ -1,0 +1,60 @@
+package winnow.verdict.round;
+
+import java.util.List;
+import winnow.base.host.Message;
+import winnow.base.host.Setting;
+import winnow.base.host.Settings;
+import winnow.base.wire.ClusterLevel;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
+
+/**
+ * From the leader to a node with key shards: a round that it means to propose, and that node's
+ * share of its keys. The shards say which rows would lose, and change nothing. So one entry can
+ * carry both the numbers and the verdicts.
+ *
+ * @param id tells it from every other, since a round that is not committed may be made anew
+ * @param keys that tile the slices
+ */
+public record Preview(
+    long id, long round, long mapVersion, List<Round.Slice> slices, List<Keys> keys)
+    implements Message {
+  private static final int LEVEL = 3;
+
+  /**
+   * The keys of rows {@code [from, to)} of an extent, as if their numbers were their offsets.
+   *
+   * @param packs for the ranges of the key map with this version
+   */
+  public record Keys(long extent, int from, int to, long mapVersion, List<Pack> packs) {
+    public long sizeBytes() {
+      long bytes = 64;
+      for (Pack pack : packs) {
+        bytes += 64 + pack.bytes.length;
+      }
+      return bytes;
+    }
+  }
+
+  /**
+   * Keys for ranges that have the same copies. The leader never opens it.
+   *
+   * @param range the position of one of those in the key map
+   */
+  public record Pack(int range, byte[] bytes, int[] sums) {}
+
+  /** From a writer to the leader: a report, with the keys of the rows that it adds. */
+  public record Offer(Report.Durable report, Keys keys) implements Message {}
+
+  /** From a node to the leader: what its copies would answer, if the round were committed. */
+  public record Answer(long id, List<Report.Verdict> verdicts) implements Message {}
+
+  /** The most rows in a previewed round, or 0 if this cluster previews none. */
+  public static long mostRows(LedgerState state, Settings settings) {
+    return ClusterLevel.current() < LEVEL
+            || state.releases().level() < LEVEL
+            || Pace.isLarge(state.cluster())
+        ? 0
+        : settings.getLong(Setting.ORDER_PREVIEW_ROWS);
+  }
+}
