@@ -13,6 +13,8 @@ It also refused ordinary files that a load takes: other delimiters, names such a
 **JSON** is refused only for a row that is both odd and the others' sum. Its bodies are mostly batches that a feed cuts anywhere, and the weaker signs, such as a word for a key at the edge, would stop such a feed by chance.
 
 **Cost.** A feed of CSV can be stopped in that way, until it says `all_rows=true`, which 0.7.0 does not know.
-A million rows of five columns in one request to one node on four cores took 1.2 to 1.4 s as CSV (0.5 to 0.7 s in 0.7.0), 1.0 to 1.1 s without a header (0.3 to 0.4 s), and 1.3 to 1.7 s as JSON (1.0 to 1.2 s). The search runs on the request's thread, where a load spreads it over four.
+A million rows of five columns in one request to one node on four cores took 1.2 to 1.4 s as CSV (0.5 to 0.7 s in 0.7.0), 1.0 to 1.1 s without a header (0.3 to 0.4 s), and 1.3 to 1.7 s as JSON (1.0 to 1.2 s). The search then ran on the request's thread.
+It now looks at batches on up to three others, and weighs rows one by one only where a load does. In turn, a warm node took 1.3 to 1.4 s before, 0.74 s after, and 0.6 s in 0.7.0.
+One other thread for the whole search reached only 1.0 s, since the search costs twice as much as the splitting. JSON is as it was.
 
 **Test.** `SameReadingTest` sends each file both ways.

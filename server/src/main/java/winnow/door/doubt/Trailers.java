@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,18 +38,30 @@ public final class Trailers {
 
   /** What some rows look like and add up to, apart from all others. */
   public static final class Survey {
-    private final ByteSink text;
     private final long[] lines;
+    private final Consumer<Trailers> oneByOne;
     private final List<SeenColumn> columns;
     private final List<RunningSum> sums;
-    private final SeenValue[] last;
+    private SeenValue[] last;
 
-    private Survey(ByteSink text, long[] lines, SeenValue[] emptyRow) {
-      this.text = text;
+    /**
+     * @param oneByOne adds the same rows, for when some of them have to be weighed
+     */
+    public Survey(int width, long[] lines, Consumer<Trailers> oneByOne) {
       this.lines = lines;
-      columns = Stream.generate(SeenColumn::new).limit(emptyRow.length).toList();
-      sums = newSums(emptyRow.length);
-      last = emptyRow;
+      this.oneByOne = oneByOne;
+      columns = Stream.generate(SeenColumn::new).limit(width).toList();
+      sums = newSums(width);
+      last = new SeenValue[0];
+    }
+
+    /** Takes the row of the next line. The last row's array must not change. */
+    public void add(SeenValue[] values) {
+      for (int column = 0; column < values.length; column++) {
+        columns.get(column).add(values[column]);
+        sums.get(column).add(values[column]);
+      }
+      last = values;
     }
   }
 
@@ -81,11 +94,11 @@ public final class Trailers {
     return new ArrayList<>(Stream.generate(RunningSum::new).limit(width).toList());
   }
 
-  private void addOneByOne(Survey survey, int[] places) {
+  private void addOneByOne(ByteSink text, long[] lines, int[] places) {
     int at = 0;
-    for (long line : survey.lines) {
+    for (long line : lines) {
       SeenValue[] values = emptyRow();
-      at = read(survey.text, at, places, values);
+      at = read(text, at, places, values);
       add(line, values, true);
     }
   }
@@ -146,14 +159,11 @@ public final class Trailers {
    */
   public Survey survey(
       ByteSink text, long[] lines, int[] places, ObjLongConsumer<SeenValue[]> alsoTo) {
-    Survey survey = new Survey(text, lines, emptyRow());
-    SeenValue[] values = survey.last;
+    SeenValue[] values = emptyRow();
+    Survey survey = new Survey(values.length, lines, all -> all.addOneByOne(text, lines, places));
     for (int row = 0, at = 0; row < lines.length; row++) {
       at = read(text, at, places, values);
-      for (int column = 0; column < values.length; column++) {
-        survey.columns.get(column).add(values[column]);
-        survey.sums.get(column).add(values[column]);
-      }
+      survey.add(values);
       alsoTo.accept(values, lines[row]);
     }
     return survey;
@@ -164,7 +174,7 @@ public final class Trailers {
    *
    * @param rowsAfter at least so many follow them in the file
    */
-  public void add(Survey survey, int[] places, int rowsAfter) {
+  public void add(Survey survey, int rowsAfter) {
     long[] lines = survey.lines;
     boolean inTheMiddle =
         fileRows > MAX_OPENING_LINES && lines.length > 0 && rowsAfter >= ROWS_AHEAD;
@@ -172,7 +182,7 @@ public final class Trailers {
       advance(false, false);
     }
     if (!inTheMiddle || !knowsAll(survey)) {
-      addOneByOne(survey, places);
+      survey.oneByOne.accept(this);
       return;
     }
     for (int column = 0; column < columns.size(); column++) {

@@ -40,7 +40,7 @@ final class CsvBody implements FileWatcher {
   private final CopyOptions options;
   private final Stated stated;
   private final MemoryPool memory;
-  private @Nullable WatchedRows watched;
+  private @Nullable WatchedRows<Findings> watched;
   private final BitSet bare = new BitSet();
   private List<Field> fields = List.of();
   private Trailers trailers = new Trailers(0, List.of());
@@ -79,7 +79,8 @@ final class CsvBody implements FileWatcher {
     fields = places.stream().map(target::field).toList();
     trailers = new Trailers(fields.size(), places.stream().filter(target::isKey).toList());
     decimals = new SeenDecimals(fields);
-    watched = new WatchedRows(fields.size(), this::neededBytes, memory, this::look);
+    int[] needed = places.stream().mapToInt(this::neededBytes).toArray();
+    watched = new WatchedRows<>(needed, memory, Findings::new, this::take);
     allQuoted =
         fields.size() > 1
             && quotedNames.size() >= fields.size()
@@ -93,95 +94,31 @@ final class CsvBody implements FileWatcher {
 
   @Override
   public void row(long line, RowScanner row, byte[] bytes, IntPredicate isNull) {
-    int width = fields.size();
-    int last = row.values() - 1;
-    unendedLine = row.end() == row.next() && last < width && !row.isQuoted(last) ? line : 0;
-    widerThanHeader = row.values() > width && !header.endsWithDelimiter();
-    hasRowNames =
-        hasRowNames
-            && widerThanHeader
-            && row.isQuoted(0)
-            && !isNull.test(0)
-            && Doubts.isRowNumber(SeenValue.copyOf(bytes, row.start(0), row.end(0)).text());
-    rows++;
     Objects.requireNonNull(watched).add(line, row, bytes, isNull);
   }
 
-  /** On any thread, but on one at a time. */
-  private void look(WatchedRows.Row row) {
-    SeenValue[] values = new SeenValue[fields.size()];
-    BitSet quoted = new BitSet(0);
-    for (int cell = 0; cell < values.length; cell++) {
-      if (row.isNull(cell)) {
-        values[cell] = SeenValue.EMPTY;
-        continue;
-      }
-      int from = row.start(cell);
-      int to = Math.min(row.end(cell), from + SeenValue.MAX_COPIED_BYTES);
-      values[cell] = SeenValue.of(row.bytes(), from, to);
-      (row.isQuoted(cell) && !allQuoted ? quoted : bare).set(cell);
-      checkValue(row, cell, values[cell]);
-    }
-    decimals.add(values, row.line());
+  private void take(Findings later, int rowsAfter) {
+    bare.or(later.bare);
+    decimals.addAll(later.decimals);
+    commaLikely |= later.commaLikely;
+    hasRowNames &= later.hasRowNames;
+    refusal = refusal == null ? later.refusal : refusal;
+    WatchedRows.Row last = later.rows.getLast();
+    unendedLine = last.endsBare() ? last.line() : 0;
+    widerThanHeader = isWiderThanHeader(last);
+    rows += later.rows.size();
     if (!stated.allRows && refusal == null) {
-      refuseTotals(row, values, quoted);
-      trailers.add(row.line(), values, quoted);
+      trailers.add(later.survey, rowsAfter);
     }
   }
 
-  private void checkValue(WatchedRows.Row row, int cell, SeenValue value) {
-    Field field = fields.get(cell);
-    byte[] bytes = row.bytes();
-    int from = row.start(cell);
-    int to = row.end(cell);
-    try {
-      if (!stated.nullText && !row.isQuoted(cell) && Doubts.isNullMark(bytes, from, to)) {
-        throw new WinnowException(
-            SqlState.BAD_FILE,
-            "\\N could be NULL or text",
-            "Say null=\\N in the URL, or null= if it is text.");
-      }
-      switch (field.type().kind()) {
-        case NUMERIC -> {
-          if (!value.isNumber()) {
-            Doubts.refuseIfShortened(value.text());
-          }
-        }
-        case BYTEA -> Doubts.requireClearBytes(new String(bytes, from, to - from, UTF_8));
-        case TEXT, VARCHAR, CHAR ->
-            commaLikely |=
-                value.isPunctuatedDigits() && DecimalMarks.isDateWithPoints(value.text());
-        default -> {}
-      }
-    } catch (WinnowException doubt) {
-      refuse(
-          "line " + row.line() + ", column " + field.name() + ": " + doubt.getMessage(),
-          doubt.hint());
-    }
-  }
-
-  private void refuseTotals(WatchedRows.Row row, SeenValue[] values, BitSet quoted) {
-    int first = 0;
-    while (first < values.length - 1 && values[first].isEmpty()) {
-      first++;
-    }
-    if (values[first].namesTotals()
-        && !quoted.get(first)
-        && Doubts.isBesideAmounts(
-            Arrays.stream(values).map(SeenValue::text).toArray(String[]::new),
-            first,
-            row.isQuoted(0) && !IntStream.range(0, values.length).allMatch(row::isQuoted))) {
-      refuse("line " + row.line() + " looks like a row of totals", SAY_ALL_ROWS);
-    }
-  }
-
-  private void refuse(String cause, @Nullable String remedy) {
-    refusal = refusal == null ? new WinnowException(SqlState.BAD_FILE, cause, remedy) : refusal;
+  private boolean isWiderThanHeader(WatchedRows.Row row) {
+    return row.hasMoreValues() && !header.endsWithDelimiter();
   }
 
   @Override
   public void end() {
-    Objects.requireNonNull(watched).showAll();
+    Objects.requireNonNull(watched).deliverAll();
     if (refusal != null) {
       throw refusal;
     }
@@ -217,6 +154,115 @@ final class CsvBody implements FileWatcher {
   public void close() {
     if (watched != null) {
       watched.close();
+    }
+  }
+
+  /** What some consecutive rows show by themselves. Any thread may make it. */
+  private final class Findings {
+    final List<WatchedRows.Row> rows;
+    final BitSet bare = new BitSet();
+    final SeenDecimals decimals = new SeenDecimals(fields);
+    final Trailers.Survey survey;
+    boolean hasRowNames = true;
+    boolean commaLikely;
+    @Nullable WinnowException refusal;
+
+    Findings(List<WatchedRows.Row> rows) {
+      this.rows = rows;
+      long[] lines = rows.stream().mapToLong(WatchedRows.Row::line).toArray();
+      survey = new Trailers.Survey(fields.size(), lines, this::addOneByOne);
+      rows.forEach(this::look);
+    }
+
+    private void addOneByOne(Trailers all) {
+      for (WatchedRows.Row row : rows) {
+        BitSet quoted = new BitSet(0);
+        for (int cell = 0; cell < fields.size(); cell++) {
+          quoted.set(cell, isInTellingQuotes(row, cell));
+        }
+        all.add(row.line(), valuesOf(row), quoted);
+      }
+    }
+
+    private SeenValue[] valuesOf(WatchedRows.Row row) {
+      SeenValue[] values = new SeenValue[fields.size()];
+      for (int cell = 0; cell < values.length; cell++) {
+        int from = row.start(cell);
+        int to = Math.min(row.end(cell), from + SeenValue.MAX_COPIED_BYTES);
+        values[cell] = row.isNull(cell) ? SeenValue.EMPTY : SeenValue.of(row.bytes(), from, to);
+      }
+      return values;
+    }
+
+    private boolean isInTellingQuotes(WatchedRows.Row row, int cell) {
+      return !row.isNull(cell) && row.isQuoted(cell) && !allQuoted;
+    }
+
+    private void look(WatchedRows.Row row) {
+      SeenValue[] values = valuesOf(row);
+      for (int cell = 0; cell < values.length; cell++) {
+        if (!row.isNull(cell)) {
+          bare.set(cell, bare.get(cell) || !isInTellingQuotes(row, cell));
+          checkValue(row, cell, values[cell]);
+        }
+      }
+      hasRowNames &=
+          isWiderThanHeader(row) && row.isQuoted(0) && Doubts.isRowNumber(values[0].text());
+      decimals.add(values, row.line());
+      if (!stated.allRows) {
+        refuseTotals(row, values);
+        survey.add(values);
+      }
+    }
+
+    private void checkValue(WatchedRows.Row row, int cell, SeenValue value) {
+      Field field = fields.get(cell);
+      byte[] bytes = row.bytes();
+      int from = row.start(cell);
+      int to = row.end(cell);
+      try {
+        if (!stated.nullText && !row.isQuoted(cell) && Doubts.isNullMark(bytes, from, to)) {
+          throw new WinnowException(
+              SqlState.BAD_FILE,
+              "\\N could be NULL or text",
+              "Say null=\\N in the URL, or null= if it is text.");
+        }
+        switch (field.type().kind()) {
+          case NUMERIC -> {
+            if (!value.isNumber()) {
+              Doubts.refuseIfShortened(value.text());
+            }
+          }
+          case BYTEA -> Doubts.requireClearBytes(new String(bytes, from, to - from, UTF_8));
+          case TEXT, VARCHAR, CHAR ->
+              commaLikely |=
+                  value.isPunctuatedDigits() && DecimalMarks.isDateWithPoints(value.text());
+          default -> {}
+        }
+      } catch (WinnowException doubt) {
+        refuse(
+            "line " + row.line() + ", column " + field.name() + ": " + doubt.getMessage(),
+            doubt.hint());
+      }
+    }
+
+    private void refuseTotals(WatchedRows.Row row, SeenValue[] values) {
+      int first = 0;
+      while (first < values.length - 1 && values[first].isEmpty()) {
+        first++;
+      }
+      if (values[first].namesTotals()
+          && !isInTellingQuotes(row, first)
+          && Doubts.isBesideAmounts(
+              Arrays.stream(values).map(SeenValue::text).toArray(String[]::new),
+              first,
+              row.isQuoted(0) && !IntStream.range(0, values.length).allMatch(row::isQuoted))) {
+        refuse("line " + row.line() + " looks like a row of totals", SAY_ALL_ROWS);
+      }
+    }
+
+    private void refuse(String cause, @Nullable String remedy) {
+      refusal = refusal == null ? new WinnowException(SqlState.BAD_FILE, cause, remedy) : refusal;
     }
   }
 }

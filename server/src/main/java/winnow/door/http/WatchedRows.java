@@ -1,29 +1,41 @@
 package winnow.door.http;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.door.copy.RowScanner;
 
 /**
- * Shows a body's rows to a watcher, in order. Those of a long body are shown on another thread, a
- * batch at a time, while the request's own goes on splitting. Without memory to spare it uses none.
+ * Has a body's rows looked at a batch at a time, and hands on what was found in order. A long
+ * body's batches go to other threads, while the request's own goes on splitting. Without memory to
+ * spare it uses none.
  */
-final class WatchedRows implements AutoCloseable {
+final class WatchedRows<T> implements AutoCloseable {
   private static final int SMALL_BATCH_BYTES = 2 << 10;
   private static final int LARGE_BATCH_BYTES = 128 << 10;
   private static final int BYTES_PER_CELL = Integer.BYTES + 1;
+  private static final int BYTES_PER_ROW = 32;
 
-  /** One is filled and one is shown, and their arrays grow by doubling. */
-  private static final int CLAIMED_BATCHES = 4;
+  private static final int MOST_RUNNING = 3;
+
+  /** One more is being filled, and their arrays grow by doubling. */
+  private static final long CLAIMED_BYTES = 2L * (MOST_RUNNING + 1) * LARGE_BATCH_BYTES;
 
   private static final byte NULL = 1;
   private static final byte QUOTED = 2;
+
+  // These are of a whole row, and its first cell has them.
+  private static final byte ENDS_BARE = 4;
+  private static final byte MORE_VALUES = 8;
 
   /** A row's decoded values. Their bytes never change. */
   static final class Row {
@@ -54,11 +66,25 @@ final class WatchedRows implements AutoCloseable {
     }
 
     boolean isNull(int cell) {
-      return (batch.marks[firstCell + cell] & NULL) != 0;
+      return has(cell, NULL);
     }
 
     boolean isQuoted(int cell) {
-      return (batch.marks[firstCell + cell] & QUOTED) != 0;
+      return has(cell, QUOTED);
+    }
+
+    /** Whether the input ends with its last value, without a quote or a line end. */
+    boolean endsBare() {
+      return has(0, ENDS_BARE);
+    }
+
+    /** Whether its line has more values than it has cells. */
+    boolean hasMoreValues() {
+      return has(0, MORE_VALUES);
+    }
+
+    private boolean has(int cell, byte mark) {
+      return (batch.marks[firstCell + cell] & mark) != 0;
     }
   }
 
@@ -81,24 +107,30 @@ final class WatchedRows implements AutoCloseable {
     }
 
     long sizeBytes() {
-      return text.size() + (long) BYTES_PER_CELL * cells + (long) Long.BYTES * rows;
+      return text.size() + (long) BYTES_PER_CELL * cells + (long) BYTES_PER_ROW * rows;
     }
   }
 
+  private record Running<T>(int rows, CompletableFuture<T> found) {}
+
   private final int[] keptBytes;
-  private final Consumer<Row> watcher;
+  private final Function<List<Row>, T> look;
+  private final ObjIntConsumer<T> receiver;
   private final MemoryPool.Claim memory;
+  private final Deque<Running<T>> running = new ArrayDeque<>();
   private Batch batch = new Batch();
   private int batchBytes = SMALL_BATCH_BYTES;
-  private CompletableFuture<?> shown = CompletableFuture.completedFuture(null);
 
   /**
-   * @param keptBytes by a value's place, how much of its beginning the watcher needs
+   * @param keptBytes by a value's place, how much of its beginning is looked at
+   * @param look for any thread
+   * @param receiver is also told how many rows are known to follow
    */
-  WatchedRows(int width, IntUnaryOperator keptBytes, MemoryPool pool, Consumer<Row> watcher) {
-    this.keptBytes = new int[width];
-    Arrays.setAll(this.keptBytes, keptBytes);
-    this.watcher = watcher;
+  WatchedRows(
+      int[] keptBytes, MemoryPool pool, Function<List<Row>, T> look, ObjIntConsumer<T> receiver) {
+    this.keptBytes = keptBytes;
+    this.look = look;
+    this.receiver = receiver;
     this.memory = pool.claim(0);
   }
 
@@ -112,34 +144,49 @@ final class WatchedRows implements AutoCloseable {
           (byte) ((isNull.test(cell) ? NULL : 0) | (row.isQuoted(cell) ? QUOTED : 0));
       into.starts[++into.cells] = into.text.size();
     }
+    boolean more = row.values() > keptBytes.length;
+    boolean endsBare = row.end() == row.next() && !more && !row.isQuoted(row.values() - 1);
+    into.marks[into.cells - keptBytes.length] |=
+        (byte) ((endsBare ? ENDS_BARE : 0) | (more ? MORE_VALUES : 0));
     into.lines[into.rows++] = line;
     if (into.sizeBytes() < batchBytes) {
       return;
     }
     if (batchBytes == LARGE_BATCH_BYTES && into.sizeBytes() < 2 * LARGE_BATCH_BYTES) {
-      WinnowException.await(shown);
-      batch = new Batch();
-      shown = CompletableFuture.runAsync(() -> show(into), Thread::startVirtualThread);
-    } else {
-      showAll();
-      if (memory.tryResize((long) CLAIMED_BATCHES * LARGE_BATCH_BYTES)) {
-        batchBytes = LARGE_BATCH_BYTES;
+      if (running.size() == MOST_RUNNING) {
+        deliverFirst();
       }
+      batch = new Batch();
+      var found = CompletableFuture.supplyAsync(() -> lookAt(into), Thread::startVirtualThread);
+      running.add(new Running<>(into.rows, found));
+    } else {
+      deliverAll();
+      batchBytes = memory.tryResize(CLAIMED_BYTES) ? LARGE_BATCH_BYTES : batchBytes;
     }
   }
 
-  /** Returns once the watcher has seen every row so far. */
-  void showAll() {
-    WinnowException.await(shown);
-    Batch last = batch;
-    batch = new Batch();
-    show(last);
+  /** Returns once the receiver has had every row so far. */
+  void deliverAll() {
+    while (!running.isEmpty()) {
+      deliverFirst();
+    }
+    if (batch.rows > 0) {
+      receiver.accept(lookAt(batch), 0);
+      batch = new Batch();
+    }
   }
 
-  private void show(Batch full) {
+  private void deliverFirst() {
+    T found = WinnowException.await(running.removeFirst().found);
+    receiver.accept(found, batch.rows + running.stream().mapToInt(Running::rows).sum());
+  }
+
+  private T lookAt(Batch full) {
+    List<Row> rows = new ArrayList<>(full.rows);
     for (int row = 0; row < full.rows; row++) {
-      watcher.accept(new Row(full, row, row * keptBytes.length));
+      rows.add(new Row(full, row, row * keptBytes.length));
     }
+    return look.apply(rows);
   }
 
   @Override

@@ -205,21 +205,21 @@ final class LoadCheck {
             begun.add(
                 new Checking(piece.lines().length, CompletableFuture.supplyAsync(check, pool)));
             alsoTo.accept(piece);
-            takeResults(begun, 2 * threads, places, decimals);
+            takeResults(begun, 2 * threads, decimals);
           });
     } finally {
-      takeResults(begun, 0, places, decimals);
+      takeResults(begun, 0, decimals);
     }
     return decimals;
   }
 
-  private void takeResults(Deque<Checking> begun, int leave, int[] places, SeenDecimals decimals) {
+  private void takeResults(Deque<Checking> begun, int leave, SeenDecimals decimals) {
     while (begun.size() > leave) {
       Checking oldest = begun.removeFirst();
       try {
         Checked checked = WinnowException.await(oldest.result);
         if (checked.survey != null) {
-          trailers.add(checked.survey, places, begun.stream().mapToInt(Checking::rows).sum());
+          trailers.add(checked.survey, begun.stream().mapToInt(Checking::rows).sum());
           decimals.addAll(checked.decimals);
         }
       } catch (WinnowException first) {

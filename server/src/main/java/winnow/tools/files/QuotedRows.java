@@ -112,7 +112,7 @@ final class QuotedRows {
               new Surveying(lines.count(), pool.submit(() -> survey(trailers, lines, places))));
         }
         Trailers.Survey oldest = ReadAhead.await(begun.remove().survey);
-        trailers.add(oldest, places, begun.stream().mapToInt(Surveying::rows).sum());
+        trailers.add(oldest, begun.stream().mapToInt(Surveying::rows).sum());
       }
     }
     return trailers.endFile(false);
