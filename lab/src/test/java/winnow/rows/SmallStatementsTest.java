@@ -2,6 +2,9 @@ package winnow.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
@@ -83,6 +86,18 @@ class SmallStatementsTest {
   }
 
   @Test
+  void theStatementsOfABusyNodeShareAppends() {
+    rowsPerWrite = 5;
+    Answers batches = start(0, 400, 0);
+    MeterRegistry meters = new SimpleMeterRegistry();
+    writers.keySet().forEach(host -> ((CompositeMeterRegistry) host.meters()).add(meters));
+    world.runFor(2_000);
+    long appends = meters.timer("winnow.ingest.durable").count();
+    assertThat(appends).isPositive().isLessThan(batches.count / 5);
+    assertThat(batches.meanMillis()).isLessThan(36);
+  }
+
+  @Test
   void aFeedThatNeverPausesIsAnsweredAsSoon() {
     start(0, 200, 400);
     Answers eager = start(200, 1, 0);
@@ -94,7 +109,7 @@ class SmallStatementsTest {
   /** Cuts are rare here, so a statement that lingers misses the batch's by far. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void aSingleRowDoesNotLingerBehindBatches(long seed) {
+  void noStatementLingersBehindBatches(long seed) {
     world =
         world(
             seed,
@@ -103,7 +118,7 @@ class SmallStatementsTest {
     start(0, 0, 0);
 
     assertThat(millisBehindABatch(5, 1)).isLessThan(2);
-    assertThat(millisBehindABatch(10, 50)).isGreaterThan(100);
+    assertThat(millisBehindABatch(10, 50)).isLessThan(2);
   }
 
   private long millisBehindABatch(int feed, int rows) {

@@ -10,7 +10,8 @@ import winnow.base.host.Settings;
  * @param rounds bounds the sequence numbers that the ledger keeps for one extent
  * @param smallAgeMillis the age at which an extent closes that has too few rows for a good segment
  * @param idleMillis the first wait of {@link IdleClosing}
- * @param lingerMillis the least time between small appends, while earlier ones are under way
+ * @param lingerMillis in a large cluster, the least time between small appends, while earlier ones
+ *     are unnumbered
  * @param slowMillis how long one holder may lag another
  * @param timeoutMillis how long a table may go without an acknowledgement, by the rules of {@link
  *     Deadlines}

@@ -42,10 +42,6 @@ final class OpenExtent implements Replication.Listener {
   private int rows;
   private int durableRows;
   private int reportedRows;
-
-  /** Where the last piece ends that cannot wait for company. */
-  private int urgentRows;
-
   private double roundsShare;
   private boolean closing;
   private boolean ended;
@@ -159,7 +155,6 @@ final class OpenExtent implements Replication.Listener {
         bytes += block.plainBytes();
       }
       piece.parts().forEach(part -> part.placeIn(this, rows));
-      urgentRows = piece.canWait() ? urgentRows : rows;
       unnumbered.add(new Placed(piece, rows, context.host().nowMillis()));
     }
     replication.flush();
@@ -261,11 +256,10 @@ final class OpenExtent implements Replication.Listener {
             .mapToInt(Placed::endRow)
             .toArray();
     if (boundaries.length > 0 && boundaries[boundaries.length - 1] > reportedRows) {
-      boolean onBeat = urgentRows <= reportedRows;
       reportedRows = boundaries[boundaries.length - 1];
       context
           .reports()
-          .submit(new Report.Durable(id, boundaries, context.admitted().vettedAt(), onBeat));
+          .submit(new Report.Durable(id, boundaries, context.admitted().vettedAt(), false));
     }
   }
 

@@ -31,7 +31,6 @@ final class PendingWrite {
   private long endSeq;
   private long admittedMillis;
   private long costUnderWay;
-  private Urgency.Level urgency = Urgency.Level.USUAL;
   private boolean reported;
   private boolean unobserved;
 
@@ -71,14 +70,6 @@ final class PendingWrite {
 
   long arrivalMillis() {
     return arrivalMillis;
-  }
-
-  Urgency.Level urgency() {
-    return urgency;
-  }
-
-  void setUrgency(Urgency.Level level) {
-    urgency = level;
   }
 
   void noteAdmitted(long nowMillis, long admittedCost) {

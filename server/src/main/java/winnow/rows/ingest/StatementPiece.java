@@ -47,10 +47,6 @@ record StatementPiece(List<WritePart> parts, List<byte[]> blocks, int rows) {
     return parts.stream().anyMatch(part -> part.write().refusal() != null);
   }
 
-  boolean canWait() {
-    return parts.stream().allMatch(part -> part.write().urgency() == Urgency.Level.CAN_WAIT);
-  }
-
   void addFeeds(Set<Long> feeds) {
     parts.forEach(part -> feeds.add(part.write().feed()));
     if (isJoint()) {

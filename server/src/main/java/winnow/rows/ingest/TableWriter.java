@@ -13,6 +13,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.LedgerState;
+import winnow.verdict.round.Pace;
 
 /**
  * This node's admitted writes to one table. They go to the current extent, while the previous one
@@ -21,7 +22,7 @@ import winnow.cluster.ledger.LedgerState;
  */
 final class TableWriter {
   private static final long RETRY_MILLIS = 50;
-  static final long PROMPT_COST = 1 << 20;
+  private static final long PROMPT_COST = 1 << 20;
   private static final double OPEN_AHEAD_AT = 0.5;
   private static final int SMALL_CLUSTER = 8;
   static final String TOO_FEW = "too few nodes can store them";
@@ -42,7 +43,6 @@ final class TableWriter {
   private @Nullable OpenExtent next;
   private boolean opening;
   private boolean lingering;
-  private boolean impatient;
   private boolean mayHaveRefused;
   private long gatheredCost;
   private long sentMillis;
@@ -92,7 +92,6 @@ final class TableWriter {
     firstArrivalMillis = Math.min(firstArrivalMillis, part.write().arrivalMillis());
     gathered.add(part);
     gatheredCost += part.cost();
-    impatient |= part.write().urgency() == Urgency.Level.IMPATIENT;
   }
 
   /** Notes the parts that a state has numbered, and takes back those that it never will. */
@@ -238,39 +237,41 @@ final class TableWriter {
   }
 
   /**
-   * Small statements wait a moment for company, but only while earlier ones are unnumbered. An
-   * impatient one waits only while several are being synced.
+   * Small statements gather while several earlier ones are being synced, and then share an append.
+   * So appends grow with the load, and none waits on an idle node.
    */
   private void seal(OpenExtent extent) {
-    if (gathered.isEmpty()) {
-      return;
-    }
-    long wait = sentMillis + lingerMillis() - now();
-    boolean underWay = impatient ? extent.isAppendingSeveral() : !extent.isIdle();
-    if (wait > 0 && underWay && gatheredCost < PROMPT_COST) {
-      if (!lingering) {
-        lingering = true;
-        context.loop().after(wait, this::endLinger);
-      }
+    if (gathered.isEmpty()
+        || (gatheredCost < PROMPT_COST && (extent.isAppendingSeveral() || lingers(extent)))) {
       return;
     }
     while (!gathered.isEmpty()) {
       unsent.add(StatementPiece.take(gathered, context.limits().rows()));
     }
     gatheredCost = 0;
-    impatient = false;
     sentMillis = now();
+  }
+
+  /**
+   * Rounds are long in a large cluster, so frequent appends would gain nothing there. If it says
+   * so, it sees to another look.
+   */
+  private boolean lingers(OpenExtent extent) {
+    if (extent.isIdle() || !Pace.isLarge(context.admitted().state().cluster())) {
+      return false;
+    }
+    double stretch = Math.sqrt((double) context.holders().activeMembers() / SMALL_CLUSTER);
+    long wait = sentMillis + (long) (context.limits().lingerMillis() * stretch) - now();
+    if (wait > 0 && !lingering) {
+      lingering = true;
+      context.loop().after(wait, this::endLinger);
+    }
+    return wait > 0;
   }
 
   private void endLinger() {
     lingering = false;
     pump();
-  }
-
-  /** Rounds are longer in a large cluster, so frequent appends would gain nothing there. */
-  private long lingerMillis() {
-    double size = context.holders().activeMembers();
-    return (long) (context.limits().lingerMillis() * Math.sqrt(Math.max(1, size / SMALL_CLUSTER)));
   }
 
   private void open() {

@@ -16,7 +16,6 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.verdict.round.Pace;
 import winnow.verdict.round.Reports;
 import winnow.verdict.round.credit.Accounts;
 
@@ -28,7 +27,6 @@ public final class Writer implements Ingest {
 
   private final WriterContext context;
   private final long maxWaitingBytes;
-  private final long beatMillis;
   private final Counter rowsOffered;
   private final Accounts accounts;
   private final LargeWrites large;
@@ -40,13 +38,7 @@ public final class Writer implements Ingest {
 
   private final AbandonedExtents strays;
   private final DownWriters downWriters = new DownWriters();
-  private final Urgency urgency = new Urgency();
   private final AtomicInteger unansweredWholes = new AtomicInteger();
-  private final List<PendingWrite> held = new ArrayList<>();
-  private Loop.Timer beat = () -> {};
-
-  /** Whether the beat will wake the loop. */
-  private volatile boolean beating;
 
   /** Whether any rows wait for their numbers or verdicts, and so for the ledger's next entry. */
   private volatile boolean attentive;
@@ -60,7 +52,6 @@ public final class Writer implements Ingest {
     this.strays = new AbandonedExtents(context.ledger(), context.loop());
     // Callers bound what they have in flight well below this, which only guards the heap.
     this.maxWaitingBytes = Math.max(2 * MAX_WRITE_BYTES, context.host().memoryBytes() / 2);
-    this.beatMillis = Pace.beatMillis(context.host().settings());
     this.accounts = new Accounts(context.host(), context.ledger(), context.loop());
     this.large = new LargeWrites(context, accounts, this::pumpSoon);
     this.debt = new FreezingDebt(context.ledger().self());
@@ -125,19 +116,11 @@ public final class Writer implements Ingest {
   }
 
   private void post(PendingWrite write) {
-    long feed = write.feed();
-    Urgency.Level level = urgency.note(feed, write.rows(), write.cost(), write.arrivalMillis());
-    write.setUrgency(level);
-    var _ =
-        write.acknowledgement().thenRun(() -> urgency.answered(feed, context.host().nowMillis()));
-    boolean canWait = level == Urgency.Level.CAN_WAIT && beatMillis > 0;
-    Runnable offer = () -> offer(write, canWait);
+    Runnable offer = () -> offer(write);
     context
         .mailbox()
-        .post(() -> accounts.spend(feed, write.rows(), write.acknowledgement(), offer));
-    if (!canWait || !beating) {
-      context.mailbox().wake();
-    }
+        .post(() -> accounts.spend(write.feed(), write.rows(), write.acknowledgement(), offer));
+    context.mailbox().wake();
   }
 
   private void postEntry(Runnable following) {
@@ -147,48 +130,15 @@ public final class Writer implements Ingest {
     }
   }
 
-  private void offer(PendingWrite write, boolean canWait) {
+  private void offer(PendingWrite write) {
     if (context.admission().waitingBytes() > maxWaitingBytes) {
       write.fail(
           new WinnowException(
               SqlState.UNAVAILABLE, "too many rows are waiting on this node", "Try again."));
       return;
     }
-    if (canWait) {
-      holdForBeat(write);
-      return;
-    }
-    // The rows that were held travel with it, which also keeps each feed's order.
-    releaseHeld();
     context.admission().offer(write);
     pumpSoon();
-  }
-
-  private void holdForBeat(PendingWrite write) {
-    if (held.isEmpty()) {
-      // By the time of day, so that all nodes' appends share an entry.
-      long sinceBeat = Math.floorMod(context.host().wallMillis(), beatMillis);
-      beat = context.loop().after(beatMillis - sinceBeat, this::onBeat);
-      beating = true;
-    }
-    held.add(write);
-  }
-
-  private void onBeat() {
-    context.mailbox().empty();
-    releaseHeld();
-    pump();
-  }
-
-  private void releaseHeld() {
-    if (!held.isEmpty()) {
-      beat.cancel();
-      beating = false;
-      // For a write whose sender has just counted on the beat.
-      context.mailbox().wake();
-      held.forEach(context.admission()::offer);
-      held.clear();
-    }
   }
 
   private void pumpSoon() {
@@ -307,7 +257,6 @@ public final class Writer implements Ingest {
   private void sweep() {
     context.mailbox().empty();
     long now = context.host().nowMillis();
-    urgency.tick(now);
     context.deadlines().observe();
     if (context.deadlines().lacksLeader()) {
       accounts.stopAwaitingVerdicts();

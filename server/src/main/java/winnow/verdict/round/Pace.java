@@ -31,11 +31,6 @@ public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean la
     return Math.clamp(cluster.active().size() / 2, SHORTEST_MILLIS, LONGEST_MILLIS);
   }
 
-  /** Between the moments at which all writers send the batches that can wait; 0 if they do not. */
-  public static long beatMillis(Settings settings) {
-    return 2 * settings.getLong(Setting.INGEST_LINGER_MILLIS);
-  }
-
   public static boolean isLarge(Cluster cluster) {
     return cluster.active().size() > LARGEST_SMALL_CLUSTER;
   }

@@ -15,8 +15,7 @@ public sealed interface Report {
    * @param boundaries ascending row counts, each at the end of a statement, past the numbered rows.
    *     A round may stop at any of them. The last is the durable length.
    * @param vettedAt the index of the state whose catalog allows these rows
-   * @param onBeat whether the newest rows left on the writers' common beat, so that other reports
-   *     are about to come
+   * @param onBeat is set only by writers of 0.7.0, and heeded only by its leaders
    */
   record Durable(long extent, int[] boundaries, long vettedAt, boolean onBeat) implements Report {
     /** For rows that no change to the catalog could forbid. */
@@ -39,10 +38,7 @@ public sealed interface Report {
         }
       }
       return new Durable(
-          extent,
-          Arrays.copyOf(both, kept),
-          Math.max(vettedAt, other.vettedAt),
-          onBeat && other.onBeat);
+          extent, Arrays.copyOf(both, kept), Math.max(vettedAt, other.vettedAt), false);
     }
 
     /** Whether its rows are numbered, or never will be. */
