@@ -10,6 +10,7 @@ import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.query.exec.function.HashParts;
 import winnow.query.exec.function.KeyFilter;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
@@ -36,7 +37,7 @@ public final class Stride {
     return switch (expr) {
       case Expr.Ref _, Expr.Literal _, Expr.In _ -> false;
       case Expr.Call call when KeyFilter.isTest(call) -> false;
-      case Expr.Call call when call.function().equals("=") ->
+      case Expr.Call call when call.function().equals("=") || HashParts.isTest(call) ->
           call.arguments().stream().anyMatch(Stride::mayBeCostly);
       case Expr _ when passesNumbersOn(expr) ->
           expr.operands().stream().anyMatch(Stride::mayBeCostly);

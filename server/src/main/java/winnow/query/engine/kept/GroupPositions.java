@@ -12,6 +12,7 @@ import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
 import winnow.base.value.Times;
+import winnow.query.exec.function.HashParts;
 import winnow.query.exec.vector.Hashes;
 import winnow.query.exec.vector.KeyHashes;
 import winnow.query.exec.vector.Vectors;
@@ -146,6 +147,11 @@ public final class GroupPositions {
   /** Slices divide the leading key's hashes into equal ranges. */
   public static int sliceOf(long position, int slices) {
     return (int) ((leadOf(position) * slices) >>> LEAD_BITS);
+  }
+
+  /** The same for a power of two, as a condition on the leading key. */
+  static Expr isInSlice(Expr leadingKey, int slice, int slices) {
+    return HashParts.test(leadingKey, LEAD_SEED, slice, slices);
   }
 
   /** The part of some ranges that lies in {@code [from, to)}. */

@@ -92,7 +92,7 @@ public record KeptAggregate(
         .anyMatch(KeptAggregate::readsZone);
   }
 
-  private static boolean readsZone(Expr expr) {
+  static boolean readsZone(Expr expr) {
     List<Expr> operands = expr.operands();
     boolean converts =
         !operands.isEmpty()

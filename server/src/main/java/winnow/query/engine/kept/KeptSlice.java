@@ -15,6 +15,8 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
 import winnow.query.plan.Bindings;
+import winnow.query.plan.Expr;
+import winnow.query.sql.rel.Failures;
 import winnow.query.plan.Plan;
 import winnow.query.read.ReadPlan;
 import winnow.query.schedule.Priority;
@@ -195,16 +197,31 @@ final class KeptSlice {
     return keeper.nowMillis() - failedMillis < retryMillis;
   }
 
-  /** Binds an aggregate of its table. Safe from any thread. */
+  /** Binds an aggregate with its keys, for the rows of this slice. Safe from any thread. */
   Plan.Aggregate bind(KeptAggregate aggregate, LedgerState state, Execution execution) {
     ReadPlan.requireReadable(state, 0, table());
     Table source = Objects.requireNonNull(state.catalog().table(table()));
-    Plan.Aggregate whole = (Plan.Aggregate) execution.bind(aggregate.over(source));
+    Plan.Aggregate whole = (Plan.Aggregate) execution.bind(aggregate.narrowed(keyTest()).over(source));
     Plan.Aggregate states = whole.as(Plan.Phase.PARTIAL, whole.input());
     if (aggregate.equals(layout.stored())) {
       plan = states;
     }
     return states;
+  }
+
+  /**
+   * A condition on the keys that its groups pass. Any step may test it on any row, so it leaves
+   * alone a key that can fail or that depends on the zone.
+   */
+  private Expr keyTest() {
+    int leading = slices == 1 ? -1 : new GroupPositions(layout).leadingKey();
+    if (leading < 0) {
+      return Expr.Literal.TRUE;
+    }
+    Expr key = layout.stored().keys().get(leading);
+    return Failures.arePossible(key) || KeptAggregate.readsZone(key)
+        ? Expr.Literal.TRUE
+        : GroupPositions.isInSlice(new Expr.Ref(leading, key.type()), slice, slices);
   }
 
   /** What makes its keys and states of a scan. Null unless it was bound for this very table. */

@@ -25,6 +25,9 @@ import winnow.query.sql.rel.Rel;
 final class LongStep implements RunSorter.Threads {
   private static final long MOST_ROWS = 1 << 30;
 
+  /** Runs that readers wait for are smaller, so that several threads share the work. */
+  private static final int AWAITED_RUNS_PER_RUN = 8;
+
   private static final int RUN_ROWS_PER_NUMBER_HELD = 8;
   private static final int POOL_BYTES_PER_NUMBER = 512;
 
@@ -78,8 +81,8 @@ final class LongStep implements RunSorter.Threads {
   /** Numbers say little of a table's rows, so an interval is halved until it has few enough. */
   private CompletableFuture<List<CompletableFuture<GroupRun>>> start(
       Plan.Scan scan, long from, long to, long most, List<CompletableFuture<GroupRun>> started) {
-    long mostRows = Math.max(keeper.runRows(), slice.rowsPerRun);
-    if (from == most || started.size() == keeper.work().threadsFor(KeeperWork.Sort.BUILD)) {
+    long mostRows = Math.max(keeper.runRows(), slice.rowsPerRun) / (sort == KeeperWork.Sort.STEP ? AWAITED_RUNS_PER_RUN : 1);
+    if (from == most || started.size() == keeper.work().threadsFor(sort)) {
       return CompletableFuture.completedFuture(started);
     }
     CompletableFuture<Long> rows =

@@ -22,6 +22,8 @@ import winnow.query.exec.Aggregation;
 import winnow.query.exec.Execution;
 import winnow.query.exec.RowFilter;
 import winnow.query.exec.Streams;
+import winnow.query.exec.Typing;
+import winnow.query.exec.function.HashParts;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.Vectors;
@@ -33,7 +35,7 @@ import winnow.query.read.ReadPlan;
 
 /**
  * One read of a table's newest rows, from which several slices each make a run for every cut. The
- * holders compute nothing, so their messages are the same for any number of projections, and an
+ * holders aggregate nothing, so their messages are the same for any number of projections, and an
  * expression that fails does so for its own projection alone.
  */
 final class SharedStep implements AutoCloseable {
@@ -72,18 +74,22 @@ final class SharedStep implements AutoCloseable {
     bookmark = keeper.ledger().bookmark(state.index());
     Stream<Integer> read = plans.stream().flatMap(plan -> scanOf(plan).columns().stream());
     Plan.Scan first = scanOf(plans.getFirst());
-    scan =
-        new Plan.Scan(
-            first.table(),
-            first.mode(),
-            Stream.concat(Stream.of(Plan.Scan.SEQ), read).distinct().sorted().toList(),
-            Expr.Literal.TRUE);
+    List<Integer> columns = Stream.concat(Stream.of(Plan.Scan.SEQ), read).distinct().sorted().toList();
+    List<Expr> tests = plans.stream().map(plan -> sliceTest(scanOf(plan), columns)).distinct().toList();
+    Expr inAny = tests.contains(Expr.Literal.TRUE) ? Expr.Literal.TRUE : tests.size() == 1 ? tests.getFirst() : Typing.call("or", tests);
+    scan = new Plan.Scan(first.table(), first.mode(), columns, inAny);
     scratch = keeper.workspace().scratch();
     memory = scratch.reserve();
   }
 
   private static Plan.Scan scanOf(Plan.Aggregate plan) {
     return (Plan.Scan) plan.input();
+  }
+
+  /** The part of a filter that leaves out other slices' rows, over the step's columns. */
+  private static Expr sliceTest(Plan.Scan own, List<Integer> columns) {
+    return Expr.and(own.filter().conjuncts().stream().filter(HashParts::isTest).toList())
+        .substitute(at -> new Expr.Ref(columns.indexOf(own.columns().get(at)), own.types().get(at)));
   }
 
   /** Fails with OUT_OF_MEMORY if the rows are too wide to be held. */

@@ -26,6 +26,7 @@ final class Generics {
           "= any",
           ArraySearch.NAME,
           KeyFilter.FUNCTION,
+          HashParts.FUNCTION,
           "not",
           "is null",
           "is not null",
@@ -56,6 +57,7 @@ final class Generics {
           distinct(Library.kernelFor(new Expr.Call("<>", call.arguments(), Type.BOOL), context));
       case BitWords.WORD, BitWords.BIT, BitWords.COUNT ->
           (arguments, rows) -> BitWords.apply(call.function(), (LongColumn) arguments[0]);
+      case HashParts.FUNCTION -> HashParts.kernel(call);
       case "greatest" -> extreme(call.type(), 1);
       case "least" -> extreme(call.type(), -1);
       case "concat" -> concat(call, context, false);
