@@ -211,7 +211,7 @@ final class ProjectingClients {
   }
 
   /** Adds the groups of each slice from this one on. */
-  private static CompletableFuture<List<Batch>> ask(
+  static CompletableFuture<List<Batch>> ask(
       Host host,
       LedgerState state,
       long watermark,
