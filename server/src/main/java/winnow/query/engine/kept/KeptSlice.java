@@ -16,10 +16,10 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
-import winnow.query.sql.rel.Failures;
 import winnow.query.plan.Plan;
 import winnow.query.read.ReadPlan;
 import winnow.query.schedule.Priority;
+import winnow.query.sql.rel.Failures;
 
 /**
  * One slice of a projection on one of its keepers: its runs, the readers that wait for more of
@@ -70,6 +70,9 @@ final class KeptSlice {
 
   /** How many rows one run of a long step should be made of. 0 before the first. */
   volatile long rowsPerRun;
+
+  /** Whether the holders have lately made far fewer groups than they read rows of it. */
+  volatile boolean hasFewGroups;
 
   private final Keeper keeper;
   private final List<Waiter> waiters = new ArrayList<>();
@@ -201,7 +204,8 @@ final class KeptSlice {
   Plan.Aggregate bind(KeptAggregate aggregate, LedgerState state, Execution execution) {
     ReadPlan.requireReadable(state, 0, table());
     Table source = Objects.requireNonNull(state.catalog().table(table()));
-    Plan.Aggregate whole = (Plan.Aggregate) execution.bind(aggregate.narrowed(keyTest()).over(source));
+    Plan.Aggregate whole =
+        (Plan.Aggregate) execution.bind(aggregate.narrowed(keyTest()).over(source));
     Plan.Aggregate states = whole.as(Plan.Phase.PARTIAL, whole.input());
     if (aggregate.equals(layout.stored())) {
       plan = states;

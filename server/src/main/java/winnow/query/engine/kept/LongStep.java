@@ -28,6 +28,10 @@ final class LongStep implements RunSorter.Threads {
   /** Runs that readers wait for are smaller, so that several threads share the work. */
   private static final int AWAITED_RUNS_PER_RUN = 8;
 
+  /** A group costs its keeper about as much as so many rows do. */
+  private static final int ROWS_PER_FEW_GROUPS = 4;
+
+  private static final int TELLING_SAMPLES_PER_RUN = 128;
   private static final int RUN_ROWS_PER_NUMBER_HELD = 8;
   private static final int POOL_BYTES_PER_NUMBER = 512;
 
@@ -70,18 +74,36 @@ final class LongStep implements RunSorter.Threads {
   }
 
   /**
-   * Starts a few runs of winners that follow each other, and may end before {@code most}. They are
-   * made side by side.
+   * Starts a few runs that follow each other, and are made side by side. Each ends at the next cut,
+   * or before it if it would have too many winners. They may not reach the last cut.
    */
-  CompletableFuture<List<CompletableFuture<GroupRun>>> runs(long from, long most) {
-    return submit(execution -> slice.bind(slice.layout.stored(), state, execution))
-        .thenCompose(plan -> start((Plan.Scan) plan.input(), from, most, most, new ArrayList<>()));
+  CompletableFuture<List<CompletableFuture<GroupRun>>> runs(long from, long[] cuts) {
+    if (!slice.layout.subtracts() && cuts[0] - from > mostRows()) {
+      return submit(execution -> slice.bind(slice.layout.stored(), state, execution))
+          .thenCompose(
+              plan -> start((Plan.Scan) plan.input(), from, cuts[0], cuts[0], new ArrayList<>()));
+    }
+    // The short ones after a long one are left to a shared step.
+    List<CompletableFuture<GroupRun>> started = new ArrayList<>(List.of(run(from, cuts[0])));
+    for (int at = 1;
+        at < Math.min(cuts.length, keeper.work().threadsFor(sort))
+            && 2 * (cuts[at] - cuts[at - 1]) >= cuts[0] - from
+            && cuts[at] - cuts[at - 1] <= mostRows();
+        at++) {
+      started.add(run(cuts[at - 1], cuts[at]));
+    }
+    return CompletableFuture.completedFuture(started);
+  }
+
+  private long mostRows() {
+    return Math.max(keeper.runRows(), slice.rowsPerRun)
+        / (sort == KeeperWork.Sort.STEP ? AWAITED_RUNS_PER_RUN : 1);
   }
 
   /** Numbers say little of a table's rows, so an interval is halved until it has few enough. */
   private CompletableFuture<List<CompletableFuture<GroupRun>>> start(
       Plan.Scan scan, long from, long to, long most, List<CompletableFuture<GroupRun>> started) {
-    long mostRows = Math.max(keeper.runRows(), slice.rowsPerRun) / (sort == KeeperWork.Sort.STEP ? AWAITED_RUNS_PER_RUN : 1);
+    long mostRows = mostRows();
     if (from == most || started.size() == keeper.work().threadsFor(sort)) {
       return CompletableFuture.completedFuture(started);
     }
@@ -139,20 +161,27 @@ final class LongStep implements RunSorter.Threads {
                         rows.parts()));
   }
 
-  /** Later runs take more rows if those of this one made few groups. */
   private CompletableFuture<?> add(
       ReadPlan rows, Fragment states, RunSorter sorter, boolean isOfAllGroups) {
+    long numbers = rows.watermark() - Math.max(rows.floor(), rows.firstSeq());
     return sorter
         .take(keeper.reads().open(rows, states), false)
         .thenRun(
             () -> {
-              long count = Math.min(rows.rows(), rows.watermark() - rows.floor());
-              if (isOfAllGroups && count >= keeper.runRows() / 2) {
-                slice.rowsPerRun =
-                    Math.min(
-                        MOST_ROWS, count * (keeper.runRows() / 2) / Math.max(1, sorter.received()));
+              if (isOfAllGroups) {
+                learn(Math.min(rows.rows(), numbers), sorter.received());
               }
             });
+  }
+
+  /** Later runs take more rows if those of this one made few groups. */
+  private void learn(long rows, long groups) {
+    if (rows >= keeper.runRows() / 2) {
+      slice.rowsPerRun = Math.min(MOST_ROWS, rows * (keeper.runRows() / 2) / Math.max(1, groups));
+    }
+    if (rows >= keeper.runRows() / TELLING_SAMPLES_PER_RUN) {
+      slice.hasFewGroups = ROWS_PER_FEW_GROUPS * groups * slice.slices <= rows;
+    }
   }
 
   /** The rows from before the run that left {@code latest} from {@code start} on. */

@@ -74,9 +74,14 @@ final class SharedStep implements AutoCloseable {
     bookmark = keeper.ledger().bookmark(state.index());
     Stream<Integer> read = plans.stream().flatMap(plan -> scanOf(plan).columns().stream());
     Plan.Scan first = scanOf(plans.getFirst());
-    List<Integer> columns = Stream.concat(Stream.of(Plan.Scan.SEQ), read).distinct().sorted().toList();
-    List<Expr> tests = plans.stream().map(plan -> sliceTest(scanOf(plan), columns)).distinct().toList();
-    Expr inAny = tests.contains(Expr.Literal.TRUE) ? Expr.Literal.TRUE : tests.size() == 1 ? tests.getFirst() : Typing.call("or", tests);
+    List<Integer> columns =
+        Stream.concat(Stream.of(Plan.Scan.SEQ), read).distinct().sorted().toList();
+    List<Expr> tests =
+        plans.stream().map(plan -> sliceTest(scanOf(plan), columns)).distinct().toList();
+    Expr inAny =
+        tests.contains(Expr.Literal.TRUE)
+            ? Expr.Literal.TRUE
+            : tests.size() == 1 ? tests.getFirst() : Typing.call("or", tests);
     scan = new Plan.Scan(first.table(), first.mode(), columns, inAny);
     scratch = keeper.workspace().scratch();
     memory = scratch.reserve();
@@ -89,7 +94,8 @@ final class SharedStep implements AutoCloseable {
   /** The part of a filter that leaves out other slices' rows, over the step's columns. */
   private static Expr sliceTest(Plan.Scan own, List<Integer> columns) {
     return Expr.and(own.filter().conjuncts().stream().filter(HashParts::isTest).toList())
-        .substitute(at -> new Expr.Ref(columns.indexOf(own.columns().get(at)), own.types().get(at)));
+        .substitute(
+            at -> new Expr.Ref(columns.indexOf(own.columns().get(at)), own.types().get(at)));
   }
 
   /** Fails with OUT_OF_MEMORY if the rows are too wide to be held. */

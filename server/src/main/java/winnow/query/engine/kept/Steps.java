@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -35,6 +36,9 @@ final class Steps {
    * Readers scan for as long as a slice is missing, so making it comes first if they have asked.
    */
   private static final long WANTED_MILLIS = 60_000;
+
+  /** A cut is large if so many of its size have the numbers of one long run. */
+  private static final int LARGE_CUTS_PER_RUN = 64;
 
   private static final long APART_MILLIS = 10_000;
   private static final int BUILDS_AT_ONCE = 3;
@@ -129,8 +133,30 @@ final class Steps {
         && slice.planAt(state) != null
         && slice.startsRight(state, state.watermark())
         && wanted - end <= LongStep.numbersHeld(keeper)
+        && !isBetterAggregated(slice, state)
         && (!slice.layout.subtracts()
             || (floor.isWholeAt(end) && floor.at(end) == floor.at(state.watermark())));
+  }
+
+  /** Many rows that make few groups cost more to send than a read of their own does. */
+  private boolean isBetterAggregated(KeptSlice slice, LedgerState state) {
+    long largeCuts =
+        (state.watermark() - slice.stack.end()) * LARGE_CUTS_PER_RUN / keeper.runRows();
+    return slice.hasFewGroups && largeCuts > 0 && largeCuts >= cutsOf(slice, state).length;
+  }
+
+  /** The watermarks at which a slice's next runs should end, up to the newest. */
+  private long[] cutsOf(KeptSlice slice, LedgerState state) {
+    long end = slice.stack.end();
+    return Stream.of(
+            cuts.between(end, state.watermark(), keeper.nowMillis()),
+            slice.awaited(),
+            new long[] {state.watermark()})
+        .flatMapToLong(Arrays::stream)
+        .filter(cut -> cut > end)
+        .sorted()
+        .distinct()
+        .toArray();
   }
 
   private void stepTogether(Source source, List<KeptSlice> ready, LedgerState state) {
@@ -138,11 +164,10 @@ final class Steps {
     long to = Math.min(state.watermark(), from + LongStep.numbersHeld(keeper));
     List<KeptSlice> slices = ready.stream().filter(slice -> slice.stack.end() < to).toList();
     LongStream.Builder ends = LongStream.builder().add(to);
-    Arrays.stream(cuts.between(from, to, keeper.nowMillis())).forEach(ends);
     for (KeptSlice slice : slices) {
       slice.advancing = true;
       ends.add(slice.stack.end());
-      Arrays.stream(slice.awaited()).filter(end -> end > from && end < to).forEach(ends);
+      Arrays.stream(cutsOf(slice, state)).filter(cut -> cut < to).forEach(ends);
     }
     List<Plan.Aggregate> plans =
         slices.stream().map(slice -> Objects.requireNonNull(slice.planAt(state))).toList();
@@ -192,8 +217,7 @@ final class Steps {
   }
 
   /**
-   * Takes a slice some way toward its first waiting reader, or else the newest watermark. It
-   * completes on the loop, and never fails.
+   * Takes a slice some way toward the newest watermark. It completes on the loop, and never fails.
    */
   CompletableFuture<?> stepAlone(KeptSlice slice) {
     slice.advancing = true;
@@ -242,24 +266,19 @@ final class Steps {
             state,
             isRead ? KeeperWork.Sort.STEP : KeeperWork.Sort.BUILD,
             isWanted ? Priority.HIGH : Priority.NORMAL);
-    long to =
-        Arrays.stream(slice.awaited())
-            .filter(wanted -> wanted > end)
-            .min()
-            .orElse(state.watermark());
     long start = slice.startAt(state, state.watermark());
-    if (slice.layout.subtracts()) {
-      if (end > 0 && !isWorthAmending(slice, state)) {
-        slice.startOver();
-        slice.release();
-      }
-      return put(slice, step.run(slice.stack.end(), to));
-    } else if (end <= start) {
-      return putAll(slice, step.runs(start, state.watermark()));
-    } else if (slice.stack.start() != start) {
+    if (slice.layout.subtracts() && end > 0 && !isWorthAmending(slice, state)) {
+      slice.startOver();
+      slice.release();
+    } else if (end > start && slice.stack.start() != start) {
       return replaceFirst(slice, start, step);
     }
-    return putAll(slice, step.runs(end, to));
+    boolean isCut = isRead && slice.error() == null && slice.stack.end() > start;
+    return putAll(
+        slice,
+        step.runs(
+            Math.max(start, slice.stack.end()),
+            isCut ? cutsOf(slice, state) : new long[] {state.watermark()}));
   }
 
   private static boolean isWorthAmending(KeptSlice slice, LedgerState state) {
