@@ -43,10 +43,11 @@ record Excerpt(long[] positions, Batch rows) {
     List<Batch> pieces = new ArrayList<>(List.of(rows));
     run.read(Arrays.copyOf(ranges, 2 * count), pieces);
     Batch all = VectorAppender.concat(pieces, types);
-    int[] order = PositionOrder.of((LongColumn) all.column(0)).rows();
+    int[] order = new PositionOrder().sort((LongColumn) all.column(0)).rows();
     long[] known = Longs.concat(positions, Arrays.copyOf(missing, count));
+    Arrays.sort(known);
     return new Excerpt(
-        PositionOrder.of(LongColumn.of(known)).positions(),
+        known,
         RowCopies.gather(all, order, all.rows()));
   }
 

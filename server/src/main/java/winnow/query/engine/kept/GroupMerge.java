@@ -14,7 +14,6 @@ import winnow.query.exec.Streams;
 import winnow.query.exec.aggregate.GroupStates;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Reservation;
-import winnow.query.exec.vector.RowOrder;
 import winnow.query.exec.vector.VectorAppender;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
@@ -26,6 +25,8 @@ import winnow.query.plan.SortKey;
  * For one thread.
  */
 public final class GroupMerge {
+  private static final List<SortKey> BY_POSITION = List.of(SortKey.ascending(new Expr.Ref(0, Type.INT8)));
+
   /** The pieces, their concatenation, their order, and the result. */
   private static final int COPIES = 4;
 
@@ -38,7 +39,7 @@ public final class GroupMerge {
   private final KeptLayout layout;
   private final Execution execution;
   private final int firstState;
-  private final RowOrder keyOrder;
+  private final GroupNumbers numbers;
   private @Nullable GroupStates states;
 
   public GroupMerge(KeptLayout layout, Execution execution) {
@@ -46,7 +47,7 @@ public final class GroupMerge {
     this.execution = execution;
     List<Type> keys = Expr.types(layout.stored().keys());
     firstState = 1 + keys.size();
-    keyOrder = new RowOrder(Expr.refs(keys).stream().map(SortKey::ascending).toList());
+    numbers = new GroupNumbers(keys);
   }
 
   /** Stored rows, in order and one for each group, from keys and states in any order. */
@@ -85,13 +86,13 @@ public final class GroupMerge {
         return sortMany(Streams.concat(2, part -> part == 0 ? first : placed));
       }
     }
-    return Batches.of(start.isEmpty() ? start : List.of(merge(start)));
+    return Batches.of(merge(start, GroupRun.BLOCK_ROWS));
   }
 
   private Batches sortMany(Batches placed) {
     Batches sorted =
         execution.run(
-            new Plan.Sort(new Plan.Input(0, layout.types()), PositionOrder.BY_POSITION),
+            new Plan.Sort(new Plan.Input(0, layout.types()), BY_POSITION),
             _ -> placed);
     // The rows of a batch's last position may go on in the next.
     List<Batch> open = new ArrayList<>();
@@ -100,7 +101,7 @@ public final class GroupMerge {
             sorted,
             batch -> {
               open.add(batch);
-              Batch merged = merge(open);
+              Batch merged = merge(open, Integer.MAX_VALUE).getFirst();
               long[] positions = Vectors.longs(merged.column(0));
               int ended =
                   GroupPositions.countBelow(positions, merged.rows(), positions[merged.rows() - 1]);
@@ -124,6 +125,23 @@ public final class GroupMerge {
    * @param rowCost what the reader spent on each, in rows of a plain read
    */
   Batch read(List<GroupRun> runs, BiConsumer<GroupRun, List<Batch>> rowsOf, int rowCost) {
+    return VectorAppender.concat(read(runs, rowsOf, rowCost, Integer.MAX_VALUE), layout.types());
+  }
+
+  /** The rows of a run that can take the place of these. */
+  public Batches readAll(List<GroupRun> runs) {
+    long[] ends = GroupRun.pageEnds(runs, new long[] {0, GroupPositions.END});
+    return Streams.concat(
+        ends.length,
+        page -> {
+          long[] range = {page == 0 ? 0 : ends[page - 1], ends[page]};
+          return Batches.of(
+              read(runs, (run, pieces) -> run.read(range, pieces), 0, GroupRun.BLOCK_ROWS));
+        });
+  }
+
+  private List<Batch> read(
+      List<GroupRun> runs, BiConsumer<GroupRun, List<Batch>> rowsOf, int rowCost, int batchRows) {
     List<Batch> pieces = new ArrayList<>();
     List<GroupRun> fruitful = new ArrayList<>();
     for (GroupRun run : runs) {
@@ -139,50 +157,48 @@ public final class GroupMerge {
       bytes += piece.sizeBytes();
       work += ROWS_WORTH_A_PIECE + (long) rowCost * piece.rows();
     }
+    QueryTask.footprint().add(COPIES * bytes);
     for (int i = 0; fruitful.size() > 1 && i < fruitful.size(); i++) {
       fruitful.get(i).burden().add(work / fruitful.size());
     }
-    QueryTask.footprint().add(COPIES * bytes);
-    Batch merged =
-        fruitful.size() > 1 ? merge(pieces) : VectorAppender.concat(pieces, layout.types());
-    return runs.getFirst().span().from() == 0 ? layout.settled(merged) : merged;
-  }
-
-  /** The rows of a run that can take the place of these. */
-  public Batches readAll(List<GroupRun> runs) {
-    long[] ends = GroupRun.pageEnds(runs, new long[] {0, GroupPositions.END});
-    return Streams.concat(
-        ends.length,
-        page ->
-            Batches.of(
-                List.of(read(runs, new long[] {page == 0 ? 0 : ends[page - 1], ends[page]}))));
-  }
-
-  private Batch merge(List<Batch> pieces) {
-    Batch all = VectorAppender.concat(pieces, layout.types());
-    GroupNumbers numbers =
-        new GroupNumbers(
-            PositionOrder.of((LongColumn) all.column(0)),
-            Vectors.columns(all, 1, firstState),
-            keyOrder);
-    int groups = numbers.groups;
-    if (groups == all.rows()) {
-      return Arrays.equals(numbers.firstRows, 0, groups, Vectors.ascending(groups), 0, groups)
-          ? all
-          : RowCopies.gather(all, numbers.firstRows, groups);
+    List<Batch> merged = fruitful.size() > 1 ? merge(pieces, batchRows) : pieces;
+    if (runs.getFirst().span().from() == 0) {
+      merged.replaceAll(layout::settled);
     }
+    return merged;
+  }
+
+  /** Rows that go into a run come in the size of its blocks, which spares them a copy. */
+  private List<Batch> merge(List<Batch> pieces, int batchRows) {
+    Batch all = VectorAppender.concat(pieces, layout.types());
+    int groups = numbers.number((LongColumn) all.column(0), Vectors.columns(all, 1, firstState));
+    GroupStates sums = groups == all.rows() ? null : addUp(all, groups);
+    Batch moved = sums == null ? all : Vectors.columns(all, 0, firstState);
+    List<Batch> merged = new ArrayList<>();
+    for (int from = 0, count; from < groups; from += count) {
+      count = Math.min(batchRows, groups - from);
+      Batch firsts =
+          RowCopies.gather(
+              moved, Arrays.copyOfRange(numbers.firstRows(), from, from + count), count);
+      merged.add(
+          sums == null
+              ? firsts
+              : Vectors.beside(firsts, new Batch(count, sums.states(from, from + count))));
+    }
+    return merged;
+  }
+
+  private GroupStates addUp(Batch all, int groups) {
     if (states == null) {
       states = execution.states(layout.stored().calls());
     }
+    states.clear();
     states.ensure(groups);
     states.merge(
         Vectors.columns(all, firstState, all.columns().size()),
         Vectors.ascending(all.rows()),
-        numbers.groupOf,
+        numbers.groupOf(),
         all.rows());
-    Batch sums = new Batch(groups, states.states(0, groups));
-    states.clear();
-    return Vectors.beside(
-        RowCopies.gather(Vectors.columns(all, 0, firstState), numbers.firstRows, groups), sums);
+    return states;
   }
 }

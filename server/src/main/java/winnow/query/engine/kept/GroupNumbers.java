@@ -1,6 +1,7 @@
 package winnow.query.engine.kept;
 
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
@@ -8,47 +9,74 @@ import winnow.base.row.Column;
 import winnow.base.row.Effort;
 import winnow.base.row.LongColumn;
 import winnow.base.row.ObjectColumn;
+import winnow.base.row.Type;
 import winnow.query.exec.vector.ByteRanges;
 import winnow.query.exec.vector.RowOrder;
 import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Expr;
+import winnow.query.plan.SortKey;
 
 /**
  * Numbers the groups of stored rows in the order of their positions. Rows that share a position are
  * nearly always one group, so they are taken for one, and their keys then compared column by
- * column. Only where bits differ does a comparison by type decide.
+ * column. Only where bits differ does a comparison by type decide. For one thread.
  */
 final class GroupNumbers {
-  final int[] groupOf;
-  final int[] firstRows;
-  int groups;
-
-  /** The rows that are not the first of their groups. */
-  private final int[] laterRows;
-
-  private int later;
+  private final PositionOrder order = new PositionOrder();
+  private final RowOrder keyOrder;
 
   /** The groups whose rows may have different keys. */
   private final BitSet doubted = new BitSet();
 
-  GroupNumbers(PositionOrder order, Batch keys, RowOrder keyOrder) {
-    int rows = keys.rows();
-    groupOf = new int[rows];
-    firstRows = new int[rows + 1];
-    laterRows = new int[rows];
+  private int[] groupOf = {};
+  private int[] firstRows = {};
+
+  /** The rows that are not the first of their groups. */
+  private int[] laterRows = {};
+
+  private int rows;
+  private int groups;
+  private int later;
+
+  GroupNumbers(List<Type> keys) {
+    keyOrder = new RowOrder(Expr.refs(keys).stream().map(SortKey::ascending).toList());
+  }
+
+  /** Returns how many groups there are. */
+  int number(LongColumn positions, Batch keys) {
+    rows = positions.size();
+    if (groupOf.length <= rows) {
+      groupOf = new int[rows + rows / 8 + 1];
+      firstRows = new int[groupOf.length];
+      laterRows = new int[groupOf.length];
+    }
+    order.sort(positions);
     numberPositions(order.positions(), order.rows());
+    doubted.clear();
     for (Column key : keys.columns()) {
       compare(key);
     }
     if (!doubted.isEmpty()) {
-      renumber(order.rows(), keys, keyOrder);
+      renumber(order.rows(), keys);
     }
+    return groups;
   }
 
-  private void numberPositions(long[] positions, int[] order) {
+  /** Each row's group, until the next rows are numbered. */
+  int[] groupOf() {
+    return groupOf;
+  }
+
+  /** Each group's first row, likewise. */
+  int[] firstRows() {
+    return firstRows;
+  }
+
+  private void numberPositions(long[] positions, int[] sorted) {
     int count = 0;
     long previous = -1;
-    for (int i = 0; i < groupOf.length; i++) {
-      int row = order[i];
+    for (int i = 0; i < rows; i++) {
+      int row = sorted[i];
       firstRows[count] = row;
       laterRows[i - count] = row;
       count += (int) ((previous - positions[i]) >>> 63);
@@ -56,7 +84,7 @@ final class GroupNumbers {
       groupOf[row] = count - 1;
     }
     groups = count;
-    later = groupOf.length - count;
+    later = rows - count;
   }
 
   private void compare(Column key) {
@@ -107,14 +135,14 @@ final class GroupNumbers {
     }
   }
 
-  private void renumber(int[] order, Batch keys, RowOrder keyOrder) {
+  private void renumber(int[] sorted, Batch keys) {
     int count = 0;
-    for (int i = 0, end; i < groupOf.length; i = end) {
-      int shared = groupOf[order[i]];
+    for (int i = 0, end; i < rows; i = end) {
+      int shared = groupOf[sorted[i]];
       boolean inDoubt = doubted.get(shared);
       int firstAtPosition = count;
-      for (end = i; end < groupOf.length && groupOf[order[end]] == shared; end++) {
-        int row = order[end];
+      for (end = i; end < rows && groupOf[sorted[end]] == shared; end++) {
+        int row = sorted[end];
         int group = firstAtPosition;
         while (inDoubt
             && group < count
