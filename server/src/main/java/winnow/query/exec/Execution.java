@@ -159,6 +159,10 @@ public final class Execution implements AutoCloseable {
     return bindings.watermark();
   }
 
+  public String zone() {
+    return bindings.zone();
+  }
+
   public Priority priority() {
     return Priority.of(bindings.settings());
   }

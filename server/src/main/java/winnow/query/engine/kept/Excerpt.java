@@ -46,9 +46,7 @@ record Excerpt(long[] positions, Batch rows) {
     int[] order = new PositionOrder().sort((LongColumn) all.column(0)).rows();
     long[] known = Longs.concat(positions, Arrays.copyOf(missing, count));
     Arrays.sort(known);
-    return new Excerpt(
-        known,
-        RowCopies.gather(all, order, all.rows()));
+    return new Excerpt(known, RowCopies.gather(all, order, all.rows()));
   }
 
   /** The rows at some of its positions, which ascend. */

@@ -25,7 +25,8 @@ import winnow.query.plan.SortKey;
  * For one thread.
  */
 public final class GroupMerge {
-  private static final List<SortKey> BY_POSITION = List.of(SortKey.ascending(new Expr.Ref(0, Type.INT8)));
+  private static final List<SortKey> BY_POSITION =
+      List.of(SortKey.ascending(new Expr.Ref(0, Type.INT8)));
 
   /** The pieces, their concatenation, their order, and the result. */
   private static final int COPIES = 4;
@@ -91,9 +92,7 @@ public final class GroupMerge {
 
   private Batches sortMany(Batches placed) {
     Batches sorted =
-        execution.run(
-            new Plan.Sort(new Plan.Input(0, layout.types()), BY_POSITION),
-            _ -> placed);
+        execution.run(new Plan.Sort(new Plan.Input(0, layout.types()), BY_POSITION), _ -> placed);
     // The rows of a batch's last position may go on in the next.
     List<Batch> open = new ArrayList<>();
     Batches closed =

@@ -154,6 +154,15 @@ public final class GroupPositions {
     return HashParts.test(leadingKey, LEAD_SEED, slice, slices);
   }
 
+  /** The starts and ends of ascending ranges that have just the positions of some stored rows. */
+  static long[] rangesOf(Batch rows) {
+    return Arrays.stream(Vectors.longs(rows.column(0)), 0, rows.rows())
+        .sorted()
+        .distinct()
+        .flatMap(position -> LongStream.of(position, position + 1))
+        .toArray();
+  }
+
   /** The part of some ranges that lies in {@code [from, to)}. */
   public static long[] within(long[] ranges, long from, long to) {
     LongStream.Builder kept = LongStream.builder();

@@ -28,6 +28,7 @@ import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
 import winnow.query.read.Reads;
 import winnow.query.schedule.Priority;
 
@@ -65,6 +66,7 @@ public final class GroupServer {
   private final GroupKeeping keeping;
   private final Places gaps;
   private final Counter opened;
+  private final Counter searched;
   private final Counter filled;
   private final Map<Long, Used> reads = new TreeMap<>();
 
@@ -77,6 +79,7 @@ public final class GroupServer {
     keeping = new GroupKeeping(keeper, projections, steps);
     gaps = new Places(GAPS_AT_ONCE, _ -> keeper.loop());
     opened = keeper.host().meters().counter("winnow.query.groups.reads");
+    searched = keeper.host().meters().counter("winnow.query.groups.tops");
     filled = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "gap");
     lastRead = keeper.host().random().nextLong();
   }
@@ -236,6 +239,22 @@ public final class GroupServer {
 
   /** On a thread for pages. */
   private CompletableFuture<GroupMessages.Opened> begin(OpenRead read, Execution execution) {
+    Plan plan = read.asked.page().plan();
+    Batch top =
+        keeper.folder().tops().find(read.layout, read.pinned.runs(), read.ranges, plan, execution);
+    if (top == null) {
+      return beginPages(read, execution);
+    }
+    searched.increment();
+    List<Batch> rows = Streams.all(execution.run(plan, _ -> Streams.of(top)));
+    return rows.stream().mapToLong(Vectors::heapBytes).sum() <= read.asked.roomBytes()
+        ? CompletableFuture.completedFuture(new GroupMessages.Opened(rows, 0, new long[0]))
+        : beginPages(
+            new OpenRead(read.layout, read.pinned, read.asked, GroupPositions.rangesOf(top)),
+            execution);
+  }
+
+  private CompletableFuture<GroupMessages.Opened> beginPages(OpenRead read, Execution execution) {
     long[] ends = GroupRun.pageEnds(read.pinned.runs(), read.ranges);
     List<Batch> rows = ends.length <= PAGES_AT_ONCE ? allIfFew(read, ends, execution) : null;
     if (rows != null) {

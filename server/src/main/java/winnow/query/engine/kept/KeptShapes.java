@@ -91,7 +91,7 @@ public final class KeptShapes {
     return rounds ? call.function() + "() of floats, which depends on the order of the rows" : null;
   }
 
-  private static Stream<String> changingCalls(Expr expr) {
+  static Stream<String> changingCalls(Expr expr) {
     return expr instanceof Expr.Call call && Stability.of(call.function()) != Stability.IMMUTABLE
         ? Stream.of(call.function() + "(), which reads more than the row")
         : expr.operands().stream().flatMap(KeptShapes::changingCalls);

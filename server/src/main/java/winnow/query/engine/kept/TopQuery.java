@@ -49,7 +49,10 @@ record TopQuery(TopOrder order, Expr condition, int count) {
       computed.addAll(below.exprs());
     }
     TopOrder order = order(layout, sort.keys().getFirst(), computed.getFirst());
-    return order == null || computed.stream().anyMatch(value -> isRisky(layout, value))
+    // What a search finds is remembered, so the condition must read nothing but the group.
+    return order == null
+            || terms.stream().flatMap(KeptShapes::changingCalls).findAny().isPresent()
+            || computed.stream().anyMatch(value -> isRisky(layout, value))
         ? null
         : new TopQuery(order, Expr.and(terms), (int) count);
   }

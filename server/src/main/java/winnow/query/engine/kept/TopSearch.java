@@ -44,7 +44,7 @@ public final class TopSearch {
 
   private record ExcerptKey(Object run, int day) {}
 
-  private record FoundKey(List<Object> runs, long from, long to, TopQuery query) {}
+  private record FoundKey(List<Object> runs, long from, long to, TopQuery query, String zone) {}
 
   private final Cache<BoundsKey, ScoreBounds> bounds;
   private final Cache<ExcerptKey, Excerpt> excerpts;
@@ -84,7 +84,9 @@ public final class TopSearch {
     if (touched.stream().mapToLong(run -> run.blocksWithin(from, to)).sum() <= FEW_BLOCKS) {
       return null;
     }
-    FoundKey key = new FoundKey(touched.stream().map(GroupRun::identity).toList(), from, to, query);
+    FoundKey key =
+        new FoundKey(
+            touched.stream().map(GroupRun::identity).toList(), from, to, query, execution.zone());
     Batch rows = found.getIfPresent(key);
     if (rows == null) {
       ScoreBounds all = new ScoreBounds(0);
