@@ -192,6 +192,20 @@ class MaterializedViewsTest {
   }
 
   @Test
+  void theRowsAfterItsLastRunAreTestedInTheReadersZone() throws Exception {
+    execute(db, "CREATE TABLE z (id int PRIMARY KEY, day date, n int)");
+    execute(db, "INSERT INTO z VALUES (1, '2026-01-02', 1)");
+    execute(db, "CREATE MATERIALIZED VIEW zs AS SELECT day, sum(6 / n) FROM z GROUP BY 1");
+    KeptViews.await(db, 2);
+    // The second of these stops the view, so that the first is read for each reader anew.
+    execute(db, "INSERT INTO z VALUES (2, '2026-01-02', 2), (3, '2025-01-01', 0)");
+    execute(db, "SET TIME ZONE 'America/New_York'");
+    String query = "SELECT sum FROM zs WHERE day > timestamptz '2026-01-01 22:00'";
+    assertThat(rows(db, query)).containsExactly("9");
+    assertThat(KeptViews.answer(db, query)).isTrue();
+  }
+
+  @Test
   void aRowThatItsQueryFailsOnIsStoredAndFailsOnlyItsReaders() throws Exception {
     execute(
         db,

@@ -30,7 +30,6 @@ import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.Reads;
-import winnow.query.schedule.Priority;
 
 /** A node's part in keeping projections: it answers coordinators and other keepers. */
 public final class GroupServer {
@@ -216,8 +215,7 @@ public final class GroupServer {
       throw refusal("the groups at this watermark are not kept");
     }
     filled.increment();
-    LongStep step =
-        new LongStep(keeper, slice, state, KeeperWork.Sort.PAGE, Priority.of(reader.settings()));
+    LongStep step = new LongStep(keeper, slice, state, KeeperWork.Sort.PAGE, reader);
     return gaps.run(() -> step.gap(kept.watermark(), watermark, onKeys))
         .whenComplete(
             (_, failure) -> {

@@ -77,10 +77,10 @@ final class KeeperWork {
 
   /** The same for the upkeep of a slice, which is charged with the time. */
   <T> CompletableFuture<T> submit(
-      Sort sort, Priority priority, KeptSlice slice, Function<Execution, T> work) {
+      Sort sort, Bindings bindings, KeptSlice slice, Function<Execution, T> work) {
     return submit(
         sort,
-        slice.bindings(0, priority),
+        bindings,
         execution -> {
           long startMicros = host.cpuMicros();
           try {

@@ -237,9 +237,9 @@ final class KeptSlice {
         : null;
   }
 
-  Bindings bindings(long watermark, Priority priority) {
+  Bindings bindings(Priority priority) {
     return new Bindings(
-        Bindings.NONE.arguments(), watermark, layout.zone().getId(), 0, 0, priority.asSettings());
+        Bindings.NONE.arguments(), 0, layout.zone().getId(), 0, 0, priority.asSettings());
   }
 
   /** Its stored rows, from keys and states of any slice. Safe from any thread. */

@@ -10,12 +10,12 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Typing;
+import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
 import winnow.query.read.Pushdown;
 import winnow.query.read.ReadPlan;
-import winnow.query.schedule.Priority;
 import winnow.query.sql.rel.Rel;
 
 /**
@@ -39,15 +39,16 @@ final class LongStep implements RunSorter.Threads {
   private final KeptSlice slice;
   private final LedgerState state;
   private final KeeperWork.Sort sort;
-  private final Priority priority;
+  private final Bindings bindings;
 
+  /** A reader's condition on the keys needs that reader's bindings, and so its zone. */
   LongStep(
-      Keeper keeper, KeptSlice slice, LedgerState state, KeeperWork.Sort sort, Priority priority) {
+      Keeper keeper, KeptSlice slice, LedgerState state, KeeperWork.Sort sort, Bindings bindings) {
     this.keeper = keeper;
     this.slice = slice;
     this.state = state;
     this.sort = sort;
-    this.priority = priority;
+    this.bindings = bindings;
   }
 
   /** For how many sequence numbers the rows, or their places, can be held at once. */
@@ -60,7 +61,7 @@ final class LongStep implements RunSorter.Threads {
 
   @Override
   public <T> CompletableFuture<T> submit(Function<Execution, T> work) {
-    return keeper.work().submit(sort, priority, slice, work);
+    return keeper.work().submit(sort, bindings, slice, work);
   }
 
   /** The one run between two watermarks. */
@@ -126,7 +127,7 @@ final class LongStep implements RunSorter.Threads {
       KeptAggregate aggregate, @Nullable String name, long from, long to) {
     RunSorter sorter = new RunSorter(keeper, slice, this);
     GroupRun.Span span = new GroupRun.Span(from, to, keeper.ledger().bookmark(state.index()));
-    return fragment(aggregate, to)
+    return fragment(aggregate)
         .thenCompose(
             states ->
                 plan(from, to, states.scan())
@@ -137,11 +138,8 @@ final class LongStep implements RunSorter.Threads {
         .whenComplete((_, _) -> sorter.close());
   }
 
-  private CompletableFuture<Fragment> fragment(KeptAggregate aggregate, long watermark) {
-    return submit(
-        execution ->
-            Fragment.of(
-                slice.bind(aggregate, state, execution), slice.bindings(watermark, priority)));
+  private CompletableFuture<Fragment> fragment(KeptAggregate aggregate) {
+    return submit(execution -> Fragment.of(slice.bind(aggregate, state, execution), bindings));
   }
 
   /** Long work must not take the room that short reads of the newest rows have to themselves. */
@@ -216,7 +214,7 @@ final class LongStep implements RunSorter.Threads {
             Rel.concat(List.of(below), all.terms()),
             all.keys(),
             all.calls());
-    return fragment(expired, from)
+    return fragment(expired)
         .thenCompose(
             states ->
                 plan(0, from, states.scan())

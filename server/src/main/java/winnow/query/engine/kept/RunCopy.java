@@ -84,7 +84,7 @@ final class RunCopy {
         .work()
         .submit(
             KeeperWork.Sort.COPY,
-            Priority.NORMAL,
+            slice.bindings(Priority.NORMAL),
             slice,
             _ -> {
               List<GroupRun> runs = new ArrayList<>();
@@ -163,7 +163,7 @@ final class RunCopy {
         .work()
         .submit(
             KeeperWork.Sort.COPY,
-            Priority.NORMAL,
+            slice.bindings(Priority.NORMAL),
             slice,
             execution -> {
               List<GroupMessages.Piece> pieces = piecesOf(lacked, slice, asked, execution);

@@ -198,7 +198,7 @@ final class Steps {
                     .work()
                     .submit(
                         KeeperWork.Sort.STEP,
-                        Priority.HIGH,
+                        slice.bindings(Priority.HIGH),
                         slice,
                         execution -> step.runsOf(slice, plan, from, execution)))
         .whenCompleteAsync(
@@ -265,7 +265,7 @@ final class Steps {
             slice,
             state,
             isRead ? KeeperWork.Sort.STEP : KeeperWork.Sort.BUILD,
-            isWanted ? Priority.HIGH : Priority.NORMAL);
+            slice.bindings(isWanted ? Priority.HIGH : Priority.NORMAL));
     long start = slice.startAt(state, state.watermark());
     if (slice.layout.subtracts() && end > 0 && !isWorthAmending(slice, state)) {
       slice.startOver();
@@ -360,7 +360,7 @@ final class Steps {
             .work()
             .submit(
                 isSmall ? KeeperWork.Sort.SMALL_MERGE : KeeperWork.Sort.MERGE,
-                Priority.NORMAL,
+                slice.bindings(Priority.NORMAL),
                 slice,
                 execution -> {
                   due.run(new GroupMerge(slice.layout, execution));
