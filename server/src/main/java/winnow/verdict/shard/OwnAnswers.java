@@ -18,7 +18,7 @@ final class OwnAnswers {
 
   OwnAnswers(ShardContext context, String loopName) {
     this.context = context;
-    this.loop = context.host().loop(loopName);
+    this.loop = context.host().lightLoop(loopName);
   }
 
   <T> CompletableFuture<T> await(CompletableFuture<T> answer) {
