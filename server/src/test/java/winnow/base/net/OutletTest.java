@@ -5,29 +5,45 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On a real socket, whose small buffer takes many frames only in part. */
 @Timeout(60)
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class OutletTest {
+  @Parameter boolean secure;
+  @TempDir Path folder;
+
   private final EventLoopGroup threads =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private Channel channel;
@@ -36,7 +52,7 @@ class OutletTest {
   private Outlet outlet;
 
   @BeforeEach
-  void connect() throws IOException {
+  void connect() throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       channel =
           new Bootstrap()
@@ -49,8 +65,26 @@ class OutletTest {
               .channel();
       peer = listener.accept();
     }
+    if (secure) {
+      startTls();
+    }
     in = new DataInputStream(peer.getInputStream());
     outlet = new Outlet(channel);
+    ChannelFuture first = outlet.send(frame(0, 0, 1));
+    read();
+    first.sync();
+    channel.eventLoop().submit(() -> {}).sync();
+  }
+
+  private void startTls() throws Exception {
+    Secrets secrets = new Secrets(folder.resolve("secrets"));
+    secrets.create();
+    SslContext own = secrets.issue(List.of("localhost")).forAcceptingClients();
+    SslHandler handler = own.newHandler(channel.alloc());
+    channel.eventLoop().submit(() -> channel.pipeline().addFirst(handler)).sync();
+    SSLContext trusting = SSLContext.getInstance("TLS");
+    trusting.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+    peer = trusting.getSocketFactory().createSocket(peer, "localhost", peer.getPort(), true);
   }
 
   @AfterEach
@@ -74,7 +108,7 @@ class OutletTest {
     CompletableFuture<Boolean> free = occupyThread();
     channel.eventLoop().execute(() -> outlet.send(frame(2, 0, 10)));
     int whole = 0;
-    while (outlet.tryWrite(frame(1, whole, 50_001))) {
+    while (outlet.tryWrite(frame(1, whole, 7_001))) {
       whole++;
     }
     free.complete(true);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.MemoryPool;
-import winnow.base.net.Sockets;
+import winnow.base.net.Outlet;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 
@@ -54,6 +54,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   private final Door door;
   private final Channel channel;
+  private final Outlet outlet;
   private final Thread thread;
   private final MemoryPool.Claim outputBuffers;
   private final Queue<Object> arrived = new ConcurrentLinkedQueue<>();
@@ -78,6 +79,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   Pipe(Door door, Channel channel, Consumer<Pipe> conversation) {
     this.door = door;
     this.channel = channel;
+    outlet = new Outlet(channel);
     outputBuffers = door.outputBuffers().claim(0);
     thread = Thread.ofVirtual().unstarted(() -> conversation.accept(this));
   }
@@ -257,14 +259,8 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
 
   /** Starts sending. Call {@link #awaitSent} first, so that only one write is ever queued. */
   public void send(Object message) {
-    if (message instanceof ByteBuf bytes && (lastWrite == null || lastWrite.isSuccess())) {
-      Sockets.writeNow(channel, bytes);
-      if (!bytes.isReadable()) {
-        bytes.release();
-        return;
-      }
-    }
-    lastWrite = channel.writeAndFlush(message);
+    lastWrite =
+        message instanceof ByteBuf bytes ? outlet.send(bytes) : channel.writeAndFlush(message);
   }
 
   public ByteBuf copy(byte[] bytes, int from, int length) {
