@@ -1,6 +1,7 @@
 package winnow.query.engine;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import winnow.base.row.Type;
 import winnow.base.wire.ClusterLevel;
 import winnow.query.engine.kept.GroupPositions;
 import winnow.query.engine.kept.KeptAggregate;
+import winnow.query.engine.kept.KeptLayout;
 import winnow.query.engine.kept.ViewLayouts;
 import winnow.query.engine.kept.WantedGroups;
 import winnow.query.exec.Typing;
@@ -41,7 +43,9 @@ final class KeptPlans {
   private static final Comparator<Choice> CHEAPEST_FIRST =
       Comparator.comparingDouble((Choice choice) -> choice.match.edgeLength())
           .thenComparing(choice -> !isLookup(choice.groups))
-          .thenComparingInt(choice -> choice.match.layout().stored().keys().size())
+          .thenComparingInt(KeptPlans::keysRangedOver)
+          // Of equals, one that serves other conditions too stays in use, and the rest can go.
+          .thenComparingInt(choice -> choice.match.layout().stored().terms().size())
           .thenComparing(choice -> choice.match.regroups());
 
   /**
@@ -49,12 +53,25 @@ final class KeptPlans {
    *
    * @param groups reads them, and does on the keepers what follows
    */
-  private record Choice(
-      KeptAggregate asked, Plan.Scan scan, ProjectionMatch match, KeptRows.Asked groups) {
+  private record Choice(Found aggregate, ProjectionMatch match, KeptRows.Asked groups) {
     Choice then(Plan operator) {
-      return new Choice(asked, scan, match, groups.with(operator.mapChildren(_ -> groups.page())));
+      return new Choice(aggregate, match, groups.with(operator.mapChildren(_ -> groups.page())));
     }
   }
+
+  /**
+   * An aggregate of one scan.
+   *
+   * @param seen the projections of its table
+   * @param choices those of them that match and have not yet failed, from the cheapest on
+   * @param beingMade those that have failed only for that
+   */
+  private record Found(
+      KeptAggregate asked,
+      Plan.Scan scan,
+      List<ViewLayouts.Entry> seen,
+      List<Choice> choices,
+      List<ViewLayouts.Entry> beingMade) {}
 
   /** A read, and what the coordinator makes of its rows. */
   private record Reading(Choice choice, UnaryOperator<Plan> here) {}
@@ -62,8 +79,7 @@ final class KeptPlans {
   private final Query query;
   private final boolean mayRun;
 
-  /** For each bound aggregate, those that have not yet failed, from the cheapest on. */
-  private final IdentityHashMap<Plan, List<Choice>> choices = new IdentityHashMap<>(4);
+  private final IdentityHashMap<Plan, Found> found = new IdentityHashMap<>(4);
 
   private KeptPlans(Query query, boolean mayRun) {
     this.query = query;
@@ -78,45 +94,80 @@ final class KeptPlans {
     }
     KeptPlans plans = new KeptPlans(query, mayRun);
     plans.find(bound);
-    return plans.choices.isEmpty() ? bound : plans.replace(bound);
+    Plan replaced = plans.found.isEmpty() ? bound : plans.replace(bound);
+    if (mayRun) {
+      plans.found.values().stream().filter(one -> one.choices.isEmpty()).forEach(plans::watch);
+    }
+    return replaced;
   }
 
   private void find(Plan plan) {
     KeptAggregate asked =
         plan instanceof Plan.Aggregate aggregate ? KeptAggregate.of(aggregate) : null;
     if (asked != null && plan instanceof Plan.Aggregate aggregate) {
-      choose(aggregate, asked);
+      boolean isMatched = choose(aggregate, asked);
       if (mayRun) {
-        Lessons.note(query, aggregate, asked, choices.containsKey(aggregate));
+        Lessons.note(query, aggregate, asked, isMatched);
       }
     } else {
       plan.children().forEach(this::find);
     }
   }
 
-  private void choose(Plan.Aggregate aggregate, KeptAggregate asked) {
+  /** Says whether any projection matches. */
+  private boolean choose(Plan.Aggregate aggregate, KeptAggregate asked) {
     // Groups are kept by floor. Once that is forgotten, only the table can tell what is answerable.
     if (!query.state().catalog().floorOf(asked.table()).isWholeAt(query.watermark())
         || asked.terms().stream().anyMatch(Expr.Literal.class::isInstance)) {
-      return;
+      return false;
     }
-    Plan.Scan scan = scanOf(aggregate);
-    List<Choice> found = new ArrayList<>();
-    for (ViewLayouts.Entry projection : query.shared().views().of(asked.table())) {
-      ProjectionMatch match =
-          ProjectionMatch.of(projection.layout(), asked, scan.table(), query.context().zone());
-      if (match != null && isSteady(match.groups())) {
-        KeptRows.Asked groups =
-            new KeptRows.Asked(projection, match.onKeys(), wanted(match), match.groups());
-        if (isLookup(groups) || KeySearch.keysOf(scan) == null) {
-          found.add(new Choice(asked, scan, match, groups));
-        }
+    List<ViewLayouts.Entry> seen = query.shared().views().of(asked.table());
+    Found one = new Found(asked, scanOf(aggregate), seen, new ArrayList<>(), new ArrayList<>(0));
+    BitSet needed = KeptLayout.columnsOfKeysAndTerms(asked);
+    for (ViewLayouts.Entry projection : seen) {
+      Choice choice = projection.layout().tellsApart(needed) ? choiceOf(one, projection) : null;
+      if (choice != null) {
+        one.choices.add(choice);
       }
     }
-    if (!found.isEmpty()) {
-      found.sort(CHEAPEST_FIRST);
-      choices.put(aggregate, found);
+    one.choices.sort(CHEAPEST_FIRST);
+    found.put(aggregate, one);
+    return !one.choices.isEmpty();
+  }
+
+  private @Nullable Choice choiceOf(Found one, ViewLayouts.Entry projection) {
+    ProjectionMatch match =
+        ProjectionMatch.of(
+            projection.layout(), one.asked, one.scan.table(), query.context().zone());
+    if (match == null || !isSteady(match.groups())) {
+      return null;
     }
+    KeptRows.Asked groups =
+        new KeptRows.Asked(projection, match.onKeys(), wanted(match), match.groups());
+    return isLookup(groups) || KeySearch.keysOf(one.scan) == null
+        ? new Choice(one, match, groups)
+        : null;
+  }
+
+  private static int keysRangedOver(Choice choice) {
+    WantedGroups wanted = choice.groups.wanted();
+    boolean isOneDay = wanted.firstDay() > 0 && wanted.firstDay() == wanted.lastDay();
+    return choice.match.layout().stored().keys().size() - (isOneDay ? 1 : 0);
+  }
+
+  private void watch(Found scanned) {
+    if (!scanned.beingMade.isEmpty()) {
+      query.ticket().giveWay();
+    }
+    query
+        .ticket()
+        .watch(
+            new ProjectionWatch(
+                query,
+                scanned.asked.table(),
+                scanned.seen,
+                scanned.beingMade,
+                projection -> choiceOf(scanned, projection) != null));
   }
 
   private static Plan.Scan scanOf(Plan plan) {
@@ -146,16 +197,16 @@ final class KeptPlans {
       if (rows != null) {
         return reading.here.apply(rows);
       }
-      for (List<Choice> left : choices.values()) {
-        left.removeIf(other -> other.groups.view().id() == choice.groups.view().id());
+      for (Found one : found.values()) {
+        one.choices.removeIf(other -> other.groups.view().id() == choice.groups.view().id());
       }
     }
     return plan.mapChildren(this::replace);
   }
 
   private @Nullable Choice cheapest(Plan plan) {
-    List<Choice> left = choices.get(plan);
-    return left == null || left.isEmpty() ? null : left.getFirst();
+    Found one = found.get(plan);
+    return one == null || one.choices.isEmpty() ? null : one.choices.getFirst();
   }
 
   private @Nullable Reading readingFor(Plan plan) {
@@ -210,7 +261,7 @@ final class KeptPlans {
   private Plan withEdges(Choice choice, Plan states) {
     List<Plan> all = new ArrayList<>(List.of(states));
     for (KeptAggregate edge : choice.match.edges()) {
-      all.add(query.execution().bind(edge.over(choice.scan.table())));
+      all.add(query.execution().bind(edge.over(choice.aggregate.scan.table())));
     }
     return all.size() == 1 ? states : new Plan.Union(all);
   }
@@ -248,12 +299,17 @@ final class KeptPlans {
       query.shared().keepers().noteLiveRead(choice.groups.view(), opened);
     }
     if (!opened) {
+      if (rows.isBeingMade()) {
+        choice.aggregate.beingMade.add(choice.groups.view());
+      }
       return null;
     } else if (isScanCheaper(choice, rows.storedRows())) {
       rows.passOver();
       return null;
     }
-    if (choice.match.regroups() && !choice.asked.keys().isEmpty() && !isLookup(choice.groups)) {
+    if (choice.match.regroups()
+        && !choice.aggregate.asked.keys().isEmpty()
+        && !isLookup(choice.groups)) {
       query.noteRegrouping();
     }
     query.shared().learning().noteUse(choice.groups.view().id());
@@ -263,7 +319,7 @@ final class KeptPlans {
   private boolean isScanCheaper(Choice choice, long storedRows) {
     return storedRows > MANY_STORED_ROWS
         && choice.match.regroups()
-        && !choice.asked.keys().containsAll(choice.match.shownKeys())
-        && query.plan(0, choice.scan).rows() < ROWS_SCANNED_PER_STORED_ROW * storedRows;
+        && !choice.aggregate.asked.keys().containsAll(choice.match.shownKeys())
+        && query.plan(0, choice.aggregate.scan).rows() < ROWS_SCANNED_PER_STORED_ROW * storedRows;
   }
 }

@@ -136,6 +136,11 @@ final class KeptRows implements Batches {
     return first;
   }
 
+  /** Whether it could not be opened only because its keepers are making it. */
+  boolean isBeingMade() {
+    return slices.stream().anyMatch(SliceRead::isBeingMade);
+  }
+
   /** About how many stored rows are left to read, once it is open. */
   long storedRows() {
     return STORED_ROWS_PER_PAGE * paging.stream().mapToInt(SliceRead::pagesLeft).sum();

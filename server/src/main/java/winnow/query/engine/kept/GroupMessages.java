@@ -5,11 +5,15 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.Batch;
+import winnow.base.row.SqlState;
 import winnow.query.plan.Expr;
 import winnow.query.read.Fragment;
 
 /** What a coordinator asks of a node that keeps an aggregate's groups. */
 public final class GroupMessages {
+  /** The state with which a keeper refuses to open what it is making, or about to. */
+  static final SqlState BEING_MADE = SqlState.WRONG_STATE;
+
   private GroupMessages() {}
 
   /**

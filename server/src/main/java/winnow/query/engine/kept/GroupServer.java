@@ -160,7 +160,11 @@ public final class GroupServer {
           .await(state -> state.watermark() >= bindings.watermark(), LEDGER_WAIT_MILLIS)
           .thenComposeAsync(_ -> open(open), keeper.loop());
     }
-    KeptSlice slice = find(open.name());
+    KeptSlice slice = keeping.find(open.name());
+    if (slice == null) {
+      throw new WinnowException(
+          GroupMessages.BEING_MADE, "this node has not taken up those groups");
+    }
     return pin(slice, bindings, open.onKeys())
         .thenCompose(
             pinned ->
@@ -184,7 +188,9 @@ public final class GroupServer {
     long watermark = reader.watermark();
     slice.askedMillis = keeper.nowMillis();
     if (!slice.isMade()) {
-      throw refusal("these groups are still being made");
+      throw slice.error() == null
+          ? new WinnowException(GroupMessages.BEING_MADE, "these groups are still being made")
+          : refusal("these groups cannot be made");
     }
     boolean isThere = slice.startsRight(state, watermark) && slice.stack.end() >= watermark;
     if (isThere || slice.error() != null) {

@@ -57,8 +57,8 @@ public final class KeeperCalls {
   /** By node, until when it is asked last. */
   private final Map<Integer, Long> outrunUntil = new ConcurrentHashMap<>();
 
-  /** The ids of the projections that answered their last live read. */
-  private final Cache<Long, Boolean> answering = newCache();
+  /** By id, since when a projection has answered every live read. */
+  private final Cache<Long, Long> answering = newCache();
 
   /** By table, when one of its projections last began to answer. */
   private final Cache<Long, Long> newsMillis = newCache();
@@ -141,7 +141,7 @@ public final class KeeperCalls {
     if (!answered) {
       answering.invalidate(projection.id());
     } else if (answering.getIfPresent(projection.id()) == null) {
-      answering.put(projection.id(), true);
+      answering.put(projection.id(), host.nowMillis());
       newsMillis.put(projection.layout().shown().table(), host.nowMillis());
     }
   }
@@ -153,6 +153,11 @@ public final class KeeperCalls {
   public boolean hasNews(Set<Long> tables, long sinceMillis) {
     return host.nowMillis() - sinceMillis >= NEWS_MILLIS
         && newsMillis.getAllPresent(tables).values().stream().anyMatch(at -> at >= sinceMillis);
+  }
+
+  public boolean hasBegunToAnswer(ViewLayouts.Entry projection, long sinceMillis) {
+    Long begun = answering.getIfPresent(projection.id());
+    return begun != null && begun >= sinceMillis;
   }
 
   public long nowMillis() {

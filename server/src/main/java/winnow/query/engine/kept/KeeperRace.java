@@ -1,14 +1,19 @@
 package winnow.query.engine.kept;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Loop;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 
 /**
  * Opens a read at the first of a slice's keepers that can. The next is asked as soon as one refuses
@@ -18,9 +23,16 @@ import winnow.base.host.Loop;
 final class KeeperRace {
   record Winner(int keeper, GroupMessages.Opened opened) {}
 
+  /** The nodes that were asked, and the states with which any refused. Safe from any thread. */
+  record Notes(Set<Integer> asked, Set<SqlState> refusals) {
+    Notes() {
+      this(ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
+    }
+  }
+
   private final KeeperCalls calls;
   private final GroupMessages.Open open;
-  private final IntConsumer onAsking;
+  private final Notes notes;
   private final CompletableFuture<@Nullable Winner> result = new CompletableFuture<>();
   private final ArrayDeque<Integer> unasked;
   private final List<Integer> refused = new ArrayList<>(0);
@@ -32,10 +44,10 @@ final class KeeperRace {
   private Loop.@Nullable Timer timer;
 
   private KeeperRace(
-      KeeperCalls calls, List<Integer> keepers, GroupMessages.Open open, IntConsumer onAsking) {
+      KeeperCalls calls, List<Integer> keepers, GroupMessages.Open open, Notes notes) {
     this.calls = calls;
     this.open = open;
-    this.onAsking = onAsking;
+    this.notes = notes;
     unasked = new ArrayDeque<>(keepers);
     startMillis = calls.nowMillis();
   }
@@ -45,8 +57,8 @@ final class KeeperRace {
    * the race up.
    */
   static CompletableFuture<@Nullable Winner> start(
-      KeeperCalls calls, List<Integer> keepers, GroupMessages.Open open, IntConsumer onAsking) {
-    KeeperRace race = new KeeperRace(calls, keepers, open, onAsking);
+      KeeperCalls calls, List<Integer> keepers, GroupMessages.Open open, Notes notes) {
+    KeeperRace race = new KeeperRace(calls, keepers, open, notes);
     race.askNext();
     return race.result;
   }
@@ -59,16 +71,18 @@ final class KeeperRace {
       }
       return;
     }
-    onAsking.accept(keeper);
+    notes.asked.add(keeper);
     CompletableFuture<GroupMessages.Opened> call =
         calls.host.network().call(keeper, open, KeeperCalls.CALL_TIMEOUT_MILLIS);
     pending.put(keeper, call);
     lookAfter(calls.waitMillis());
-    var _ = call.whenCompleteAsync((opened, _) -> take(keeper, opened), calls.loop);
+    var _ = call.whenCompleteAsync((opened, failure) -> take(keeper, opened, failure), calls.loop);
   }
 
-  private synchronized void take(int keeper, GroupMessages.@Nullable Opened opened) {
+  private synchronized void take(
+      int keeper, GroupMessages.@Nullable Opened opened, @Nullable Throwable failure) {
     if (opened == null) {
+      notes.refusals.add(WinnowException.of(requireNonNull(failure)).state());
       if (pending.remove(keeper) != null) {
         refused.add(keeper);
         askNext();

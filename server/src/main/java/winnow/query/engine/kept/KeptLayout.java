@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class KeptLayout {
   private final KeptAggregate shown;
   private final KeptAggregate stored;
   private final KeptAggregate bound;
+  private final BitSet columnsToldApart;
   private final @Nullable String zone;
   private final List<Type> types;
   private final String digest;
@@ -76,6 +78,7 @@ public final class KeptLayout {
             Rel.concat(shown.keys(), List.copyOf(keys)),
             List.copyOf(calls));
     bound = stored.map(this::folded);
+    columnsToldApart = columnsOfKeysAndTerms(bound);
     types =
         Stream.of(
                 Stream.of(Type.INT8),
@@ -170,6 +173,20 @@ public final class KeptLayout {
   /** What is stored, in the form that binding gives to a query's expressions. */
   public KeptAggregate bound() {
     return bound;
+  }
+
+  public static BitSet columnsOfKeysAndTerms(KeptAggregate aggregate) {
+    BitSet columns = new BitSet();
+    aggregate.keys().forEach(key -> columns.or(key.columns()));
+    aggregate.terms().forEach(term -> columns.or(term.columns()));
+    return columns;
+  }
+
+  /**
+   * Whether its keys and terms read all these columns, as they must to choose and group by them.
+   */
+  public boolean tellsApart(BitSet columns) {
+    return columns.stream().allMatch(columnsToldApart::get);
   }
 
   /** The state of a part of a bound call, over a row of stored keys and states; null if none is. */

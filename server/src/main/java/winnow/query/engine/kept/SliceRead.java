@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -25,7 +24,7 @@ public final class SliceRead implements AutoCloseable {
   private final long table;
   private final Function<WantedGroups, GroupMessages.Open> request;
   private final ArrayDeque<CompletableFuture<GroupMessages.Fetched>> ahead = new ArrayDeque<>(0);
-  private final Set<Integer> asked = new ConcurrentSkipListSet<>();
+  private final KeeperRace.Notes notes = new KeeperRace.Notes();
 
   /** The groups that no page has given yet. */
   private WantedGroups left;
@@ -55,7 +54,7 @@ public final class SliceRead implements AutoCloseable {
     if (keepers.remove(/* element */ (Integer) keeper) && ahead.element().isDone()) {
       keepers.add(keeper);
     }
-    race = KeeperRace.start(calls, keepers, request.apply(left), asked::add);
+    race = KeeperRace.start(calls, keepers, request.apply(left), notes);
     return race;
   }
 
@@ -87,7 +86,12 @@ public final class SliceRead implements AutoCloseable {
   }
 
   public Set<Integer> nodesAsked() {
-    return asked;
+    return notes.asked();
+  }
+
+  /** Whether keepers have refused, and all only because they are making the groups. */
+  public boolean isBeingMade() {
+    return notes.refusals().equals(Set.of(GroupMessages.BEING_MADE));
   }
 
   public int pagesLeft() {

@@ -55,6 +55,11 @@ public final class QueryResources {
 
   final Turnstile quickTurns;
   final Turnstile largeTurns;
+
+  /** The one large turn of all statements that {@link Ticket#giveWay give way}. */
+  final Turnstile yieldingTurn =
+      new Turnstile(_ -> Ticket.FULL_WEIGHT, () -> 1, Ticket.FULL_WEIGHT, 10 * MILLI_NANOS);
+
   final Turnstile cores;
 
   /** What queries hold that wait for their turn and cannot start over. */
@@ -147,7 +152,7 @@ public final class QueryResources {
   }
 
   public int waitingQueries() {
-    return quickTurns.waiting() + largeTurns.waiting();
+    return quickTurns.waiting() + largeTurns.waiting() + yieldingTurn.waiting();
   }
 
   /** How many more scans would find room now, if each met a row of the largest size. */

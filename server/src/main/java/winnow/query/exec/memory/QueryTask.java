@@ -139,18 +139,26 @@ public final class QueryTask extends Effort implements AutoCloseable {
    * node the scan may be waiting for the operator's memory.
    */
   public static <T> T awaitScan(CompletableFuture<T> rows) {
-    while (current() instanceof QueryTask task && !task.spills.isEmpty() && !rows.isDone()) {
+    if (current() instanceof QueryTask task) {
+      task.attend(rows);
+    }
+    return WinnowException.await(rows);
+  }
+
+  private void attend(CompletableFuture<?> rows) {
+    boolean maySpill = !spills.isEmpty();
+    while ((maySpill || ticket.isWatched()) && !rows.isDone()) {
+      ticket.runWatches();
       boolean overdue =
           WinnowException.await(
               rows.thenApply(_ -> false)
                   .completeOnTimeout(true, OVERDUE_MILLIS, TimeUnit.MILLISECONDS));
-      if (overdue && task.resources.isShort()) {
-        task.spills.forEach(Runnable::run);
-        task.footprint.settle();
-        break;
+      if (overdue && maySpill && resources.isShort()) {
+        spills.forEach(Runnable::run);
+        footprint.settle();
+        maySpill = false;
       }
     }
-    return WinnowException.await(rows);
   }
 
   /** See {@link Ticket#needRoomFor}. It applies if this thread is a coordinator's. */

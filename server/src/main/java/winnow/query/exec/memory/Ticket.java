@@ -1,5 +1,7 @@
 package winnow.query.exec.memory;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +60,10 @@ public final class Ticket implements AutoCloseable {
   private final long arrivalNanos = System.nanoTime();
   private Turnstile.@Nullable Place place;
   private @Nullable Supplier<Size> guess;
+  private final List<Runnable> watches = new ArrayList<>(0);
   private boolean mayStartOver;
+  private boolean givesWay;
+  private boolean hasStartedOver;
   private boolean hasRestarted;
   private volatile Size size = Size.NONE;
   private volatile @Nullable Scratch scratch;
@@ -87,6 +92,54 @@ public final class Ticket implements AutoCloseable {
 
   void runsIn(Scratch memory) {
     scratch = memory;
+    watches.clear();
+  }
+
+  /**
+   * Has this attempt run a check now and then, while it waits for large scans and can start over.
+   */
+  public void watch(Runnable check) {
+    watches.add(check);
+  }
+
+  boolean isWatched() {
+    return mayStartOver && size == Size.LARGE && !watches.isEmpty();
+  }
+
+  void runWatches() {
+    if (isWatched()) {
+      watches.forEach(Runnable::run);
+    }
+  }
+
+  /**
+   * Says that other work will soon make the statement's own needless. All such statements on a node
+   * share one large turn, so that they still get on, and leave that work the cores.
+   */
+  public void giveWay() {
+    if (!givesWay) {
+      givesWay = true;
+      if (size == Size.LARGE && place != null) {
+        size = Size.NONE;
+        need(Size.LARGE);
+      }
+    }
+  }
+
+  /** Drops the attempt for one that needs no turn at first. It does so only once. */
+  public void startOver() {
+    if (mayStartOver && !hasStartedOver) {
+      hasStartedOver = true;
+      giveUpTurn();
+      throw new MustWait();
+    }
+  }
+
+  private void giveUpTurn() {
+    close();
+    size = Size.NONE;
+    givesWay = false;
+    guess = null;
   }
 
   /** Says that its work is limited in another way, and needs no turn. */
@@ -135,8 +188,7 @@ public final class Ticket implements AutoCloseable {
         await(mayNeedLess);
       }
     } catch (MustWait _) {
-      close();
-      size = Size.NONE;
+      giveUpTurn();
     }
     guess = null;
   }
@@ -158,7 +210,10 @@ public final class Ticket implements AutoCloseable {
     close();
     size = wanted;
     enteredMillis = now();
-    Turnstile turns = wanted == Size.QUICK ? resources.quickTurns : resources.largeTurns;
+    Turnstile turns =
+        wanted == Size.QUICK
+            ? resources.quickTurns
+            : givesWay ? resources.yieldingTurn : resources.largeTurns;
     place = turns.new Place(kind, this::weight, this::isWorking);
     return place.tryEnter(arrivalNanos);
   }

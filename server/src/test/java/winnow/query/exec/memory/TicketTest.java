@@ -1,0 +1,84 @@
+package winnow.query.exec.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.LocalDisk;
+import winnow.base.host.MemoryPool;
+import winnow.query.schedule.WorkKind;
+
+@Timeout(30)
+class TicketTest {
+  private static final long BYTES = 256 << 20;
+
+  private QueryResources resources;
+
+  @BeforeEach
+  void makeResources(@TempDir Path folder) {
+    SpillFolder spills = new SpillFolder(new LocalDisk(folder), 0);
+    resources =
+        new QueryResources(new MemoryPool(BYTES), BYTES, spills, BYTES, 8, () -> 8, () -> 0);
+  }
+
+  private Ticket large() {
+    Ticket ticket = resources.ticket(WorkKind.OTHER, true);
+    ticket.need(Ticket.Size.LARGE);
+    return ticket;
+  }
+
+  @Test
+  void thoseThatGiveWayRunOneAtATimeAndKeepNoOtherOut() {
+    try (Ticket second = large()) {
+      try (Ticket first = large()) {
+        first.giveWay();
+        assertThatThrownBy(second::giveWay).isInstanceOf(Ticket.MustWait.class);
+        large().close();
+      }
+      second.awaitRestart(() -> false);
+      try (Ticket third = large()) {
+        assertThatThrownBy(third::giveWay).isInstanceOf(Ticket.MustWait.class);
+      }
+    }
+  }
+
+  @Test
+  void oneThatMayNeedNoTurnLeavesTheQueue() {
+    try (Ticket first = large();
+        Ticket second = large()) {
+      first.giveWay();
+      assertThatThrownBy(second::giveWay).isInstanceOf(Ticket.MustWait.class);
+      second.awaitRestart(() -> true);
+      assertThat(resources.waitingQueries()).isZero();
+      second.need(Ticket.Size.LARGE);
+    }
+  }
+
+  @Test
+  void aScanUnderWayStartsOverOnceAndOnlyBeforeItHasGivenRows() {
+    try (Ticket fresh = large();
+        Ticket begun = large()) {
+      begun.pause();
+      assertThatThrownBy(() -> scanWhileToldToStartOver(fresh)).isInstanceOf(Ticket.MustWait.class);
+      fresh.need(Ticket.Size.LARGE);
+      assertThat(scanWhileToldToStartOver(fresh)).isEqualTo("rows");
+      assertThat(scanWhileToldToStartOver(begun)).isEqualTo("rows");
+    }
+  }
+
+  private String scanWhileToldToStartOver(Ticket ticket) {
+    try (Scratch scratch = new Scratch(resources);
+        QueryTask task = new QueryTask(scratch, ticket)) {
+      CompletableFuture<String> rows = new CompletableFuture<>();
+      ticket.watch(ticket::startOver);
+      return task.get(
+          () -> QueryTask.awaitScan(rows.completeOnTimeout("rows", 500, TimeUnit.MILLISECONDS)));
+    }
+  }
+}
