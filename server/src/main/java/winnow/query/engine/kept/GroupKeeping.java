@@ -252,7 +252,7 @@ final class GroupKeeping {
       return CompletableFuture.completedFuture(false);
     }
     int giver = givers.getFirst();
-    return RunCopy.from(giver, keeper, slice)
+    return RunCopy.from(giver, keeper, steps, slice)
         .thenCompose(
             isSound -> {
               List<Integer> keepers = slice.keepers;

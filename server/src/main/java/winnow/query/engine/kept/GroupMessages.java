@@ -91,10 +91,16 @@ public final class GroupMessages {
    * The first of those runs, from the oldest on. Only the last piece may end before its run does.
    *
    * @param ledgerIndex an entry that all their bookmarks lie before
+   * @param merged large runs that are not sent, since the asker has their parts
    * @param isCutShort whether more is lacking
    * @param isSound false if the giver's last work on the slice has failed
    */
-  public record Copied(long ledgerIndex, List<Piece> pieces, boolean isCutShort, boolean isSound) {}
+  public record Copied(
+      long ledgerIndex,
+      List<Piece> pieces,
+      List<GroupRun.Span> merged,
+      boolean isCutShort,
+      boolean isSound) {}
 
   /** A run's rows at positions {@code [from, to)}. */
   public record Piece(GroupRun.Span span, boolean durable, long from, long to, List<Batch> rows) {}

@@ -2,8 +2,10 @@ package winnow.query.engine.kept;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
@@ -23,7 +25,14 @@ final class RunCopy {
   private static final long CALL_MILLIS = 3000;
   private static final long ANSWER_BYTES = 1 << 20;
 
+  /**
+   * The taker merges a run's parts itself if it has this fraction of a long step's rows as groups.
+   * New runs would wait for seconds behind its copy.
+   */
+  private static final int LARGE_RUNS_PER_RUN = 16;
+
   private final Keeper keeper;
+  private final Steps steps;
   private final KeptSlice slice;
   private final int giver;
   private final Scratch scratch;
@@ -34,7 +43,8 @@ final class RunCopy {
   private @Nullable RowSpool rows;
   private long position;
 
-  private RunCopy(Keeper keeper, KeptSlice slice, int giver) {
+  private RunCopy(Keeper keeper, Steps steps, KeptSlice slice, int giver) {
+    this.steps = steps;
     this.keeper = keeper;
     this.slice = slice;
     this.giver = giver;
@@ -46,8 +56,8 @@ final class RunCopy {
    *
    * @return whether the giver has the slice, and can go on with it
    */
-  static CompletableFuture<Boolean> from(int giver, Keeper keeper, KeptSlice slice) {
-    RunCopy copy = new RunCopy(keeper, slice, giver);
+  static CompletableFuture<Boolean> from(int giver, Keeper keeper, Steps steps, KeptSlice slice) {
+    RunCopy copy = new RunCopy(keeper, steps, slice, giver);
     return copy.ask()
         .exceptionally(_ -> false)
         .whenCompleteAsync((_, _) -> copy.scratch.close(), keeper.loop());
@@ -141,6 +151,7 @@ final class RunCopy {
       slice.noteSuccess();
       slice.release();
     }
+    copied.merged().forEach(whole -> steps.merge(slice, whole));
     return copied.isCutShort() ? ask() : CompletableFuture.completedFuture(copied.isSound());
   }
 
@@ -155,10 +166,18 @@ final class RunCopy {
             || (all.watermark() >= had.getLast().to()
                 && (all.runs().getFirst().span().from() >= had.getFirst().from()
                     || all.watermark() > had.getLast().to()));
-    List<GroupRun> lacked =
+    Map<Boolean, List<GroupRun>> byParts =
         all.runs().stream()
             .filter(run -> isAhead && had.stream().noneMatch(span -> isSame(span, run.span())))
-            .toList();
+            .collect(
+                Collectors.groupingBy(
+                    run ->
+                        run.groups() > keeper.runRows() / LARGE_RUNS_PER_RUN
+                            && had.stream().anyMatch(span -> span.from() == run.span().from())
+                            && had.stream().anyMatch(span -> span.to() == run.span().to())));
+    List<GroupRun> lacked = byParts.getOrDefault(false, List.of());
+    List<GroupRun.Span> merged =
+        byParts.getOrDefault(true, List.of()).stream().map(GroupRun::span).toList();
     return keeper
         .work()
         .submit(
@@ -172,7 +191,7 @@ final class RunCopy {
                       && (pieces.getLast().to() < GroupPositions.END
                           || pieces.size() < lacked.size());
               return new GroupMessages.Copied(
-                  keeper.ledger().state().index(), pieces, isCutShort, isSound);
+                  keeper.ledger().state().index(), pieces, merged, isCutShort, isSound);
             })
         .whenComplete((_, _) -> all.close());
   }

@@ -196,6 +196,20 @@ public final class RunStack {
     return null;
   }
 
+  /** The runs that make up a span, to become one durable run. Null if that cannot begin now. */
+  synchronized @Nullable Merge beginMerge(GroupRun.Span whole) {
+    List<GroupRun> parts =
+        runs.stream()
+            .filter(run -> run.span().from() >= whole.from() && run.span().to() <= whole.to())
+            .toList();
+    return parts.size() > 1
+            && parts.getFirst().span().from() == whole.from()
+            && parts.getLast().span().to() == whole.to()
+            && Collections.disjoint(parts, merging)
+        ? new Merge(parts, true)
+        : null;
+  }
+
   /** A durable run is of no use after a restart unless those before it are durable too. */
   private boolean mustBeDurable(int first, int end) {
     return (end < runs.size() && runs.get(end).isDurable())

@@ -349,8 +349,17 @@ final class Steps {
 
   /** Starts the merges that are due. */
   void merge(KeptSlice slice) {
-    RunStack.Merge due =
-        slice.isResting() || slice.mirrors ? null : slice.stack.beginMerge(keeper.nowMillis());
+    start(
+        slice,
+        slice.isResting() || slice.mirrors ? null : slice.stack.beginMerge(keeper.nowMillis()));
+  }
+
+  /** Repeats a merge that another keeper has made. */
+  void merge(KeptSlice slice, GroupRun.Span whole) {
+    start(slice, slice.stack.beginMerge(whole));
+  }
+
+  private void start(KeptSlice slice, RunStack.@Nullable Merge due) {
     if (due == null) {
       return;
     }
