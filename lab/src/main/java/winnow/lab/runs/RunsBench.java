@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -54,7 +55,6 @@ import winnow.query.plan.SortKey;
 public final class RunsBench implements Callable<Integer> {
   private static final int TOP = 100;
   private static final int READS = 60;
-  private static final int STEPS_BETWEEN_READS = 3;
   private static final long IDLE_MILLIS = 60_000;
 
   @Option(names = "--rows", converter = Count.class, description = "Rows of the day, such as 50M.")
@@ -62,6 +62,9 @@ public final class RunsBench implements Callable<Integer> {
 
   @Option(names = "--step", description = "Rows in each step.")
   int stepRows = 15_000;
+
+  @Option(names = "--read-every", description = "Steps between the 60 reads that end the day.")
+  int stepsBetweenReads = 3;
 
   @Option(names = "--rate", converter = Count.class, description = "Rows a simulated second.")
   long rate = 1_500_000;
@@ -139,7 +142,7 @@ public final class RunsBench implements Callable<Integer> {
       Batch last = null;
       for (long left = steps; left > 0; left--) {
         last = step();
-        if (left <= READS * STEPS_BETWEEN_READS && left % STEPS_BETWEEN_READS == 0) {
+        if (left <= (long) READS * stepsBetweenReads && left % stepsBetweenReads == 0) {
           read("open", last);
         }
       }
@@ -279,8 +282,12 @@ public final class RunsBench implements Callable<Integer> {
   private static void print(String what, List<Long> nanos) {
     double[] ms = nanos.stream().mapToDouble(each -> each / 1e6).sorted().toArray();
     System.out.printf(
-        "    %-20s first %8.3f ms, median %8.3f, worst %8.3f%n",
-        what, nanos.getFirst() / 1e6, ms[ms.length / 2], ms[ms.length - 1]);
+        "    %-20s first %8.3f ms, median %8.3f, worst %8.3f, mean %8.3f%n",
+        what,
+        nanos.getFirst() / 1e6,
+        ms[ms.length / 2],
+        ms[ms.length - 1],
+        Arrays.stream(ms).average().orElseThrow());
   }
 
   private static List<Long> amounts(List<Batch> rows) {

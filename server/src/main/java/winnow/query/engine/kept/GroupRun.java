@@ -26,7 +26,7 @@ import winnow.query.exec.vector.Vectors;
 public final class GroupRun extends AbstractReferenceCounted {
   static final int BLOCK_ROWS = 512;
   static final int BLOCK_BYTES = 48 << 10;
-  private static final int BLOCKS_PER_PAGE = 24;
+  static final int BLOCKS_PER_PAGE = 24;
 
   /**
    * The watermarks that a run lies between.
@@ -123,6 +123,15 @@ public final class GroupRun extends AbstractReferenceCounted {
     return identity;
   }
 
+  static List<Object> identities(List<GroupRun> runs) {
+    return runs.stream().map(GroupRun::identity).toList();
+  }
+
+  /** Whether both are in memory, both durable, or neither. */
+  boolean isStoredLike(GroupRun other) {
+    return durable == other.durable && (file == null) == (other.file == null);
+  }
+
   /** Its share of the work, in rows, that readers have had in merging it with other runs. */
   LongAdder burden() {
     return burden;
@@ -210,7 +219,15 @@ public final class GroupRun extends AbstractReferenceCounted {
   }
 
   /** How many blocks a read of positions {@code [from, to)} opens. */
-  int blocksWithin(long from, long to) {
+  static long blocksWithin(List<GroupRun> runs, long from, long to) {
+    long blocks = 0;
+    for (GroupRun run : runs) {
+      blocks += run.blocksWithin(from, to);
+    }
+    return blocks;
+  }
+
+  private int blocksWithin(long from, long to) {
     return hasDayOf(from, to)
         ? index.blocksBelow(to) - Math.max(0, index.blocksBelow(from) - 1)
         : 0;

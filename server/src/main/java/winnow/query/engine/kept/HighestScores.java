@@ -12,6 +12,13 @@ final class HighestScores {
     this.count = count;
   }
 
+  /** For the same scores anew. It knows what the last will reach. */
+  HighestScores emptied() {
+    HighestScores empty = new HighestScores(count);
+    empty.least = least;
+    return empty;
+  }
+
   void add(long score) {
     if (score > least) {
       highest.add(score);

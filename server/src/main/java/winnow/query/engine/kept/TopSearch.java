@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -33,6 +34,9 @@ public final class TopSearch {
   /** Each round reads so many times the cells of the one before. */
   private static final int WIDENING = 4;
 
+  /** So many blocks are surveyed in the time that one is read and added up. */
+  private static final int SURVEYED_PER_READ = 3;
+
   /** If more groups tie with the last, they are read in pages. */
   private static final int MOST_TIES = 4096;
 
@@ -40,19 +44,17 @@ public final class TopSearch {
   private static final int MOST_SINGLES = 4096;
   private static final int ENTRY_BYTES = 512;
 
-  private record BoundsKey(Object run, long from, long to, TopOrder order) {}
-
   private record ExcerptKey(Object run, int day) {}
 
   private record FoundKey(List<Object> runs, long from, long to, TopQuery query, String zone) {}
 
-  private final Cache<BoundsKey, ScoreBounds> bounds;
+  private final Cache<BoundLayers.Key, BoundLayers.Layer> bounds;
   private final Cache<ExcerptKey, Excerpt> excerpts;
   private final Cache<FoundKey, Batch> found;
 
   /** It remembers no more than these bytes. */
   TopSearch(long bytes) {
-    bounds = cache(bytes / 2, (_, cells) -> cells.sizeBytes());
+    bounds = cache(bytes / 2, (_, layer) -> layer.bounds().sizeBytes());
     excerpts = cache(bytes / 8 * 3, (_, excerpt) -> excerpt.sizeBytes());
     found =
         cache(
@@ -81,36 +83,19 @@ public final class TopSearch {
     long from = ranges[0];
     long to = ranges[1];
     List<GroupRun> touched = runs.stream().filter(run -> run.hasDayOf(from, to)).toList();
-    if (touched.stream().mapToLong(run -> run.blocksWithin(from, to)).sum() <= FEW_BLOCKS) {
+    if (GroupRun.blocksWithin(touched, from, to) <= FEW_BLOCKS) {
       return null;
     }
-    FoundKey key =
-        new FoundKey(
-            touched.stream().map(GroupRun::identity).toList(), from, to, query, execution.zone());
+    FoundKey key = new FoundKey(GroupRun.identities(touched), from, to, query, execution.zone());
     Batch rows = found.getIfPresent(key);
     if (rows == null) {
-      ScoreBounds all = new ScoreBounds(0);
-      // The small runs come first, so that the cells of a large one are copied few times.
-      for (GroupRun run : touched.reversed()) {
-        all = all.with(boundsOf(run, from, to, query.order()), query.order().adds());
-        QueryTask.footprint().add(2 * all.sizeBytes());
-      }
-      rows = new Search(layout, runs, touched, query, execution).within(all);
+      BoundLayers layers = new BoundLayers(bounds, touched, from, to, query.order());
+      rows = new Search(layout, runs, touched, query, execution).within(layers);
       if (rows != null) {
         found.put(key, rows);
       }
     }
     return rows;
-  }
-
-  private ScoreBounds boundsOf(GroupRun run, long from, long to, TopOrder order) {
-    BoundsKey key = new BoundsKey(run.identity(), from, to, order);
-    ScoreBounds own = bounds.getIfPresent(key);
-    if (own == null) {
-      own = ScoreBounds.of(run, from, to, order);
-      bounds.put(key, own);
-    }
-    return own;
   }
 
   private final class Search {
@@ -120,7 +105,6 @@ public final class TopSearch {
     private final TopQuery query;
     private final GroupMerge merge;
     private final RowFilter filter;
-    private final HighestScores best;
 
     /** So many single positions are read at once. It is none unless all rows are narrow. */
     private final int mostSingles;
@@ -128,6 +112,7 @@ public final class TopSearch {
     /** Each group so far that passes, and was among the best when it was read. */
     private final List<Batch> kept = new ArrayList<>();
 
+    private HighestScores best;
     private int keptRows;
     private long keptBytes;
 
@@ -147,16 +132,42 @@ public final class TopSearch {
       mostSingles = touched.stream().allMatch(GroupRun::isNarrow) ? MOST_SINGLES : 0;
     }
 
-    @Nullable Batch within(ScoreBounds all) {
+    @Nullable Batch within(BoundLayers layers) {
+      ScoreBounds all = layers.sum();
       long most = Long.MAX_VALUE;
-      for (long cells = query.count(); most >= best.least(); cells *= WIDENING) {
+      long cells = query.count();
+      while (most >= best.least()) {
         long least = Math.max(best.least(), all.reachedBy(Ints.saturatedCast(cells), most));
-        if (!read(all.between(least, most))) {
+        long[] ranges = all.between(least, most);
+        // Before the first round nothing tells how much is left.
+        if (most < Long.MAX_VALUE
+            && isCostly(ranges)
+            && layers.fuse(SURVEYED_PER_READ * blocksOf(all.between(best.least(), most)))) {
+          all = layers.sum();
+          most = Long.MAX_VALUE;
+          cells = query.count();
+          best = best.emptied();
+          forgetKept();
+        } else if (read(ranges)) {
+          most = least - 1;
+          cells *= WIDENING;
+        } else {
           return null;
         }
-        most = least - 1;
       }
       return narrow() ? kept.getFirst() : null;
+    }
+
+    private boolean isCostly(long[] ranges) {
+      long wide =
+          IntStream.range(0, ranges.length / 2)
+              .filter(range -> ranges[2 * range + 1] - ranges[2 * range] > 1)
+              .count();
+      return wide > FEW_BLOCKS || ranges.length / 2 > MOST_SINGLES;
+    }
+
+    private long blocksOf(long[] ranges) {
+      return (long) GroupRun.BLOCKS_PER_PAGE * GroupRun.pageEnds(touched, ranges).length;
     }
 
     /** False if it gives up. */
@@ -240,6 +251,12 @@ public final class TopSearch {
       QueryTask.footprint().add(2 * keptBytes);
     }
 
+    private void forgetKept() {
+      kept.clear();
+      keptRows = 0;
+      keptBytes = 0;
+    }
+
     private boolean isOver(int times) {
       return keptRows > times * (query.count() + MOST_TIES) || keptBytes > times * MOST_FOUND_BYTES;
     }
@@ -252,9 +269,7 @@ public final class TopSearch {
         return false;
       }
       int[] places = reaching(scores);
-      kept.clear();
-      keptRows = 0;
-      keptBytes = 0;
+      forgetKept();
       keep(rows, places, places.length);
       return !isOver(1);
     }
