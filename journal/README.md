@@ -36,6 +36,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [One connection that awaits large statements](large-statements.md)
 - [Feeds behind a full disk queue](feeds-on-a-full-disk-queue.md)
 - [Feeds through a disk's slow spell](slow-spells.md)
+- [The top rate](top-rate.md)
 - [The tail of acknowledgements](acknowledgement-tail.md)
 - [Where the time of ingest goes](ingest-speed.md)
 - [Parsing rows](parsing-rows.md)

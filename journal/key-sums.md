@@ -29,7 +29,7 @@ Before and after took turns on 4 cores of a busy machine, with random keys. Ever
 | The same, thousand rows/s | 474, 442, 413 | 485, 410, 379 |
 
 So a copy pays about 90 ns a key, and ingest about 5%, which is less than these runs drifted. The checks were not timed one by one, nor with small statements.
-The first thing to try is to read a run back in the steps of its merge. It is now read at the end in one go, during which that thread's other upkeep waits.
+Since then a run is read back in steps, and the holder [hashes only one reading](top-rate.md#what-was-changed).
 
 ## With other features
 
