@@ -33,6 +33,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [One flow control](flow-control.md)
 - [Small statements: pipelining, and a beat for trickles](small-statements.md)
 - [The fixed cost of a statement, and what caps the unpaced rate](fixed-costs.md)
+- [The path of a small statement](statement-path.md)
 - [One connection that awaits large statements](large-statements.md)
 - [Feeds behind a full disk queue](feeds-on-a-full-disk-queue.md)
 - [Feeds through a disk's slow spell](slow-spells.md)
