@@ -70,9 +70,14 @@ final class PrefixMaxima {
     }
   }
 
-  /** Whether a row's key is above its prefix's maximum, or has none. */
-  boolean isAbove(byte[] keys, int[] starts, int row) {
-    return placeOf(keys, starts[row], length(keys, starts, row)) >= 0;
+  /** Notes which of rows {@code [from, to)} are above their prefix's maximum, or have none. */
+  void compare(
+      byte[] keys, int[] starts, char @Nullable [] shared, int from, int to, boolean[] rose) {
+    for (int row = from; row < to; row++) {
+      rose[row] =
+          (row > from && rose[row - 1] && follows(keys, starts, shared, row))
+              || placeOf(keys, starts[row], length(keys, starts, row)) >= 0;
+    }
   }
 
   /**

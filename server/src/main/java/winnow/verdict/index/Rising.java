@@ -97,9 +97,13 @@ final class Rising {
       PrefixMaxima maxima = byTable.get(batch.pieces.get(first).table());
       if (maxima != null) {
         keys = keys == null ? PackedKeys.inDigitOrder(batch.keys) : keys;
-        for (int row = batch.firstRows[first]; row < batch.firstRows[end]; row++) {
-          batch.rose[row] = maxima.isAbove(keys, batch.keys.offsets(), row);
-        }
+        maxima.compare(
+            keys,
+            batch.keys.offsets(),
+            keys == batch.keys.data() ? batch.shared : null,
+            batch.firstRows[first],
+            batch.firstRows[end],
+            batch.rose);
       }
     }
   }
