@@ -90,6 +90,11 @@ public record ProjectionCopies(List<ViewCopy> copies, int slices) {
         : 0;
   }
 
+  /** What its keepers have spent on it since they started. */
+  long cpuMicros() {
+    return copies.stream().mapToLong(ViewCopy::cpuMicros).sum();
+  }
+
   /** The SQLSTATE with which one of its keepers last failed, or nothing. */
   public String error() {
     return copies.stream().map(ViewCopy::error).reduce("", (a, b) -> a.isEmpty() ? b : a);

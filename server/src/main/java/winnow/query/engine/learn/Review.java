@@ -35,6 +35,9 @@ final class Review {
   /** One is made anew if it should have so many times its slices. */
   private static final int OUTGROWN = 4;
 
+  /** Upkeep is measured over so long a time that a burst does not decide it. */
+  private static final long CPU_PERIOD_MILLIS = 300_000;
+
   private static final String DATA_EXCEPTIONS = "22";
 
   /** These are the cluster's troubles, and not the projection's. */
@@ -47,9 +50,32 @@ final class Review {
     long usedMillis;
     long soundMillis;
 
+    /** What its upkeep took in the last whole period; NaN until there has been one. */
+    double cores = Double.NaN;
+
+    private long periodMillis;
+    private long periodMicros;
+
     Seen(long now) {
       usedMillis = now;
       soundMillis = now;
+    }
+
+    /** A period starts over when a keeper comes or goes, since that brings its own count. */
+    void note(ProjectionCopies next, long now) {
+      boolean isSteady =
+          copies.isMade()
+              && next.isMade()
+              && copies.copies().size() == next.copies().size()
+              && copies.cpuMicros() <= next.cpuMicros();
+      copies = next;
+      if (isSteady && now - periodMillis < CPU_PERIOD_MILLIS) {
+        return;
+      } else if (isSteady) {
+        cores = (double) (next.cpuMicros() - periodMicros) / 1000 / (double) (now - periodMillis);
+      }
+      periodMillis = now;
+      periodMicros = next.cpuMicros();
     }
   }
 
@@ -89,7 +115,7 @@ final class Review {
         (id, count) -> {
           Seen one = seen(id, now);
           List<ViewCopy> its = copies.getOrDefault(id, List.of());
-          one.copies = new ProjectionCopies(its, count);
+          one.note(new ProjectionCopies(its, count), now);
           if (its.isEmpty() || its.stream().anyMatch(copy -> BLAMELESS.contains(copy.error()))) {
             one.soundMillis = now;
           }
@@ -116,14 +142,21 @@ final class Review {
     return state.learnt().values().stream().map(learnt -> costOf(learnt, state, now)).toList();
   }
 
-  Cost costOf(LearntProjection learnt, LedgerState state, long now) {
+  /** As measured, or else as estimated. */
+  private Cost costOf(LearntProjection learnt, LedgerState state, long now) {
+    double measured = measuredCores(learnt.id());
     return new Cost(
         learnt.id(),
         learnt.table(),
         learnt.role(),
         learnt.slices(),
         learnt.id() == 0 ? learnt.bytes() : bytesOf(-learnt.id(), state, now),
-        rates.rowsPerSecond(learnt.table(), now) * learnt.nanosPerRow() / 1e9);
+        Double.isNaN(measured) ? rates.rowsPerSecond(learnt.table(), now) * learnt.nanosPerRow() / 1e9 : measured);
+  }
+
+  private double measuredCores(long ledgerId) {
+    Seen one = seen.get(-ledgerId);
+    return one == null ? Double.NaN : one.cores;
   }
 
   /** The ledger's ids of those that must go so that this fits; null if it cannot. */
@@ -161,7 +194,7 @@ final class Review {
       }
     }
     List<Cost> costs = costs(state, now);
-    List<Cost> steady = costs.stream().filter(one -> rates.isSettled(one.table(), now)).toList();
+    List<Cost> steady = costs.stream().filter(one -> !Double.isNaN(measuredCores(one.id()))).toList();
     if (!reasons.isEmpty() || costs.isEmpty()) {
       return reasons;
     } else if (budget.diskUse(costs, state.cluster()) > MOST_OF_BUDGET) {
@@ -209,7 +242,7 @@ final class Review {
       Cost cost = costOf(learnt, state, now);
       int slices =
           LearningBudget.slicesFor(
-              cost.bytes(), rates.isSettled(learnt.table(), now) ? cost.cores() : 0);
+              cost.bytes(), Double.isNaN(measuredCores(learnt.id())) ? 0 : cost.cores());
       LearntProjection next =
           new LearntProjection(
               0,

@@ -36,12 +36,6 @@ final class TableRates {
         / (double) Math.max(LEAST_MILLIS, now - first.millis);
   }
 
-  /** Whether its rate is of so long a time that a burst does not decide it. */
-  boolean isSettled(long table, long now) {
-    ArrayDeque<Point> past = points.get(table);
-    return past != null && now - past.getFirst().millis > WINDOW_MILLIS / 2;
-  }
-
   void retain(LongPredicate exists) {
     points.keySet().removeIf(table -> !exists.test(table));
   }
