@@ -87,6 +87,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [One budget, and queries that take turns](query-memory.md)
 - [Nodes share their caches of reports](shared-cache.md)
 - [Materialized views are runs of groups on two keepers](materialized-views.md)
+- [Projections are learnt from the shapes of queries](projections.md)
 - [One rule for readers](scheduler.md)
 - [A herd is planned a few at a time](planning-herds.md)
 - [Small appends wait for earlier ones](self-clocked-appends.md)

@@ -125,7 +125,7 @@ final class ProjectingClients {
                 Typing.aggregate("count"),
                 Typing.aggregate("sum", value),
                 Typing.aggregate("min", value)));
-    return new ViewLayouts.Entry(id, new KeptLayout(id, aggregate, "UTC"), shape.slices, List.of());
+    return new ViewLayouts.Entry(id, new KeptLayout(id, aggregate, "UTC"), shape.slices);
   }
 
   /** Starts a process's keeper. */

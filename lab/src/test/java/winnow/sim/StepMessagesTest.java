@@ -89,7 +89,7 @@ class StepMessagesTest {
             List.of(),
             List.of(key),
             List.of(Typing.aggregate("count")));
-    return new ViewLayouts.Entry(id, new KeptLayout(id, counts, "UTC"), 1, List.of());
+    return new ViewLayouts.Entry(id, new KeptLayout(id, counts, "UTC"), 1);
   }
 
   /** Each counts where it is sent, and again where it arrives. */

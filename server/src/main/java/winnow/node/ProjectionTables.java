@@ -121,7 +121,7 @@ final class ProjectionTables {
                         copies.getOrDefault(entry.id(), List.of()), entry.slices()),
                     uses.getOrDefault(entry.id(), 0L),
                     state.watermark()))
-        .filter(one -> one.entry.isLearnt() ? one.table != null : one.view != null);
+        .filter(one -> one.view != null || state.learnt().containsKey(-one.entry.id()));
   }
 
   /** None if the leader cannot be asked. */

@@ -180,6 +180,15 @@ class LearningTest {
   }
 
   @Test
+  void aPeriodIsAKeyThoughOnlyOneWasAskedFor() throws Exception {
+    startWithRows();
+    teach(_ -> "SELECT sum(quantity) FROM fills WHERE " + dayFrom("2026-03-02", 1));
+    teach(_ -> "SELECT sum(price) FROM fills WHERE day = '2026-03-04'");
+    teach(_ -> "SELECT max(price) FROM fills WHERE at > '2026-03-04 10:11:12'");
+    assertThat(rows(db, LEARNT)).containsExactly("at|", "day|", "|at");
+  }
+
+  @Test
   void aCheapRollUpSparesAProjection() throws Exception {
     startWithRows();
     teach(LearningTest::ofMember);
@@ -295,6 +304,10 @@ class LearningTest {
     try (Connection guest = new Endpoints(own.hosts(), "guest", "", "winnow", "").connect(0)) {
       assertThat(rows(guest, "SELECT view_name, table_name, key_columns FROM sys.projections"))
           .containsExactly("sides||");
+      execute(db, "GRANT INSERT ON fills TO guest");
+      assertThat(rows(guest, LEARNT)).isEmpty();
+      execute(db, "GRANT SELECT ON fills TO guest");
+      assertThat(rows(guest, LEARNT)).containsExactly("|member");
     }
   }
 }

@@ -3,6 +3,7 @@ package winnow.cluster.ledger;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.pcollections.TreePMap;
 
 /**
@@ -103,24 +104,18 @@ public record LedgerState(
 
   /** What was learnt of a table goes with it. */
   public LedgerState with(Catalog changed) {
+    LedgerState next = new LedgerState(
+        index, cluster, changed, extents, order, keyMap, barriers, timeline, releases, learnt, viewSlices);
+    return changed.byId() == catalog.byId() ? next : next.withLearntOf(table -> changed.table(table) != null);
+  }
+
+  /** With only what was learnt of some tables. */
+  public LedgerState withLearntOf(LongPredicate tables) {
     TreePMap<Long, LearntProjection> left = learnt;
-    if (changed.byId() != catalog.byId()) {
-      for (LearntProjection projection : learnt.values()) {
-        left = changed.table(projection.table()) == null ? left.minus(projection.id()) : left;
-      }
+    for (LearntProjection projection : learnt.values()) {
+      left = tables.test(projection.table()) ? left : left.minus(projection.id());
     }
-    return new LedgerState(
-        index,
-        cluster,
-        changed,
-        extents,
-        order,
-        keyMap,
-        barriers,
-        timeline,
-        releases,
-        left,
-        viewSlices);
+    return left == learnt ? this : withLearnt(left);
   }
 
   public LedgerState with(Extents changed) {

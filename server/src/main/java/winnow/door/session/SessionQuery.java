@@ -210,6 +210,7 @@ public final class SessionQuery {
         !plan.reached().stream()
             .allMatch(name -> access.has(state.catalog(), Privilege.SELECT, name));
     Batch values = read(arguments, variables.zone());
+    Set<Long> read = plan.tables();
     TableTail tail = plan.tail();
     wholeFrom = tail == null ? Long.MAX_VALUE : tail.firstSeq(values);
     Batches rows =
@@ -227,7 +228,7 @@ public final class SessionQuery {
                     point == null || point.chosen()
                         ? access::shown
                         : catalog -> ClosedRows.coveredBy(access.shown(catalog), watermark),
-                    table -> !outsider || mayRead(access, state.catalog(), table),
+                    table -> (!outsider && read.contains(table)) || mayRead(access, state.catalog(), table),
                     mayMove == null || variables.asOf() != null || state != real
                         ? null
                         : (later, to) -> mayMove.getAsBoolean() && move(real, later, to)));

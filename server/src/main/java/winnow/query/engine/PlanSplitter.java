@@ -198,14 +198,9 @@ final class PlanSplitter {
             each ->
                 each instanceof Plan.Input side
                     && Shuffling.isLarge(smallSides.getOrDefault(side.id(), List.of())));
-    Plan placed =
-        mayRun
-            ? shuffling().aggregate(query, states, !hasLargeSide, this::seal)
-            : aggregate.as(Plan.Phase.FINAL, seal(states));
-    if (Plans.hasScan(placed)) {
-      query.shared().large().note(query, aggregate);
-    }
-    return placed;
+    return mayRun
+        ? shuffling().aggregate(query, states, !hasLargeSide, this::seal)
+        : aggregate.as(Plan.Phase.FINAL, seal(states));
   }
 
   private Shuffling shuffling() {

@@ -116,7 +116,7 @@ public interface QueryEngine {
    * @param statementMicros the value of {@code statement_timestamp()}
    * @param settings the session's, by lower-case name, with {@code current_user}
    * @param shown gives the part of the catalog that listings may show to this user
-   * @param mayRead tells by its id whether this user may read one of the query's tables whole
+   * @param mayRead tells by its id whether this user may read a table whole
    * @param move is asked before the first row whether the query may read at a later watermark,
    *     which a state has reached, and the query then does. Null if its watermark is fixed.
    */

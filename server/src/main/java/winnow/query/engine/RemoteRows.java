@@ -42,16 +42,11 @@ final class RemoteRows implements Batches {
     rows = read(plan);
   }
 
-  /** Whether any row from a sequence number on passes the scan's filter. No cache is asked. */
-  static boolean anyPasses(Query query, Plan.Scan scan, long fromSeq) {
-    return anyPasses(query, scan, query.plan(fromSeq, scan));
-  }
-
-  /** The same, for the planned rows. */
-  static boolean anyPasses(Query query, Plan.Scan scan, ReadPlan planned) {
+  /** Whether any row passes the scan's filter. */
+  static boolean anyPasses(Query query, Plan.Scan scan) {
     Plan any =
         new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
-    try (Batches found = new RemoteRows(query, query.fragment(any, List.of()), planned)) {
+    try (Batches found = new RemoteRows(query, query.fragment(any, List.of()), query.plan(0, scan))) {
       return found.next() != null;
     }
   }
@@ -96,7 +91,7 @@ final class RemoteRows implements Batches {
     return paged == null ? 0 : paged.heldBytes();
   }
 
-  /** See {@link PagedRows#releasePageIfTaken}. Rows that came through the cache have no page. */
+  /** See {@link PagedRows#releasePageIfTaken}. */
   boolean releasePageIfTaken() {
     return !(rows instanceof PagedRows page) || page.releasePageIfTaken();
   }
@@ -116,10 +111,7 @@ final class RemoteRows implements Batches {
     long table = scan.table().id();
     ReadPlan.requireReadable(query.state(), query.watermark(), table);
     if (keys == null) {
-      return query
-          .shared()
-          .aggregates()
-          .rows(query, fragment, from -> LedgerCount.rows(query, fragment, from, this::read));
+      return LedgerCount.rows(query, fragment, this::read);
     }
     if (keys.size() == 0) {
       return Batches.of(List.of());

@@ -14,7 +14,6 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LearntProjection;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -31,17 +30,13 @@ import winnow.query.sql.Schemas;
 public final class ViewLayouts {
   private static final Logger LOG = LoggerFactory.getLogger(ViewLayouts.class);
 
-  /** The id of an aggregate that is kept only as part of the cache. */
-  public static final long NO_VIEW = 0;
-
   /**
    * A projection. Its layout is fixed for its id.
    *
    * @param id that of its view, or the negative of a {@link LearntProjection}'s
    * @param slices a power of two
-   * @param keepers the nodes to ask for it, in order
    */
-  public record Entry(long id, KeptLayout layout, int slices, List<Integer> keepers) {
+  public record Entry(long id, KeptLayout layout, int slices) {
     public boolean isLearnt() {
       return id < 0;
     }
@@ -51,13 +46,12 @@ public final class ViewLayouts {
       ObjectSet<View> views,
       Map<Long, LearntProjection> learnt,
       Map<Long, Integer> viewSlices,
-      Cluster cluster,
       Map<Long, List<Entry>> byTable,
       Map<Long, SqlState> failures) {}
 
   private final Ledger ledger;
   private volatile Known known =
-      new Known(ObjectSet.of(List.of()), Map.of(), Map.of(), Cluster.UNFOUNDED, Map.of(), Map.of());
+      new Known(ObjectSet.of(List.of()), Map.of(), Map.of(),  Map.of(), Map.of());
 
   public ViewLayouts(Ledger ledger) {
     this.ledger = ledger;
@@ -90,8 +84,7 @@ public final class ViewLayouts {
     Known last = known;
     return last.views == state.catalog().views()
         && last.learnt == state.learnt()
-        && last.viewSlices == state.viewSlices()
-        && last.cluster == state.cluster();
+        && last.viewSlices == state.viewSlices();
   }
 
   private synchronized Known renewed() {
@@ -102,7 +95,6 @@ public final class ViewLayouts {
               state.catalog().views(),
               state.learnt(),
               state.viewSlices(),
-              state.cluster(),
               new HashMap<>(),
               new HashMap<>());
       Map<Long, KeptLayout> planned = new HashMap<>();
@@ -134,7 +126,7 @@ public final class ViewLayouts {
           .computeIfAbsent(layout.shown().table(), _ -> new ArrayList<>())
           .add(
               new Entry(
-                  id, layout, slices, GroupKeepers.of(next.cluster, layout.shown().table(), 0)));
+                  id, layout, slices));
     } catch (RuntimeException failure) {
       next.failures.put(id, faultOf(id, WinnowException.of(failure)));
     }

@@ -83,7 +83,7 @@ record Demand(
 
   /**
    * The aggregate that answers all of these queries. What varied is a key, equalities first, and
-   * what never did stays a condition.
+   * what never did stays a condition, unless it is a period.
    *
    * @param earlierTerms the conditions of the table's learnt projections. Another one on the same
    *     value shows that this varies, also to a leader that has not seen those queries.
@@ -99,7 +99,7 @@ record Demand(
                   term ->
                       SeenCondition.valuesOf(term).equals(one.values())
                           && !one.terms().contains(term));
-      if (!one.varies() && !varied) {
+      if (!one.varies() && !varied && !one.namesPeriod()) {
         terms.addAll(one.terms());
       } else if (!isGroupedByBucketOf(one)) {
         (one.isEquality() ? equal : ranged).addAll(one.keys());

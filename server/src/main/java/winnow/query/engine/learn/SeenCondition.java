@@ -97,6 +97,13 @@ record SeenCondition(
             : times.plus(later.times));
   }
 
+  /** Whether it names whole periods, so that the next will be asked for as time passes. */
+  boolean namesPeriod() {
+    return times == null
+        ? values.size() == 1 && values.getFirst().type().kind() == Kind.DATE
+        : times.unit() != TimeBounds.Unit.NONE && times.spacing() != 0;
+  }
+
   /** The keys by which a projection answers it, whatever its constants. */
   List<Expr> keys() {
     return times == null ? values : List.of(times.bucketOf(values.getFirst()));

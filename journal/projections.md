@@ -1,0 +1,61 @@
+# Projections are learnt from the shapes of queries
+
+A report asked every segment on every node. The cache of aggregates hid that only while it was warm and the parameters repeated: one account's totals were seldom cached,
+and after a restart of three nodes with 10,000 segments every report was 45 s late. A materialized view did not help unless somebody declared it and spelt the query its way.
+This entry is about which projections exist. [The manual](../docs/projections.md) has the design.
+
+## Who decides
+
+| Option | For | Against |
+|---|---|---|
+| Some exist by default, as segments' totals do | The first reader is fast | Every feed pays for reports that nobody may ask. No default serves a filter, a `CASE` or two keys. Not built. |
+| Each node learns for itself | No messages | Among 600 nodes each sees a shape seldom, and none sees what varies. Budgets would not add up. |
+| **The ledger's leader adds up tallies** | One place knows what varied and what all cost | A new leader starts its counts again |
+
+A tally has at most four aggregates of a statement, and the leader gets at most a hundred tallies a second. Only the definitions are in the ledger, outside the catalog,
+so learning changes no plan, takes no number and waits for no lock. An aggregate is counted when it is bound, before it waits for a turn: on a cold cluster the first scans take a minute to end.
+There the four shapes of the benchmark were learnt 3.6 to 7 s after the readers began, on four crowded cores.
+
+## What is kept of a shape
+
+The first design lifted only what had varied. The benchmark's readers at first all ask for one day, so that day became a condition, and the table was scanned again for the general one.
+Now a date or a whole period is always a key. Other constants still stay conditions, since `venue <> 'TEST'` as a key would multiply the groups.
+
+A client that asks for each account three times in a row would teach a projection for each. So a condition of a learnt projection counts as a value that was seen, also for a later leader.
+
+Some shapes cannot be lifted: `price > $1` makes a group of each row. The cache served those when the constant repeated, so a constant that is asked for six times gets a projection of its own.
+
+## Estimates
+
+32 runs of 4,096 rows are grouped. Chao's estimator is too low for skewed keys, and extrapolating the sample's last rate of growth is too high. The estimate is their geometric mean.
+It errs low on purpose: one that is too large is found when the keepers report its size, but one that is refused is never tried.
+
+| On 20 million rows | Estimated, MB | Stored, MB |
+|---|---|---|
+| Account | 2.5 to 3.5 | 1.0 |
+| Day, symbol | 2.5 to 3.5 | 1.5 |
+| Day, account, symbol | 82 | 168 |
+
+The budget for the processor is in cores, and not in time for each row. Otherwise a table that hardly grows could have no more projections than one at a million rows a second.
+Nothing is learnt beyond a budget and nothing forgotten below twice that, and what is forgotten rests for a time that doubles. So none flaps.
+
+## What meets it
+
+| | A learnt projection |
+|---|---|
+| Amendments | One of `latest` is learnt like any other. Its steps subtract superseded rows. |
+| Expiry | Its definition stays. The runs below the floor go. |
+| Closing | Changes no row that a query shows, so nothing. |
+| Swaps and renames | It belongs to the table's id. It stays with the old table, goes when that is dropped, and is learnt anew of the new one. |
+| Changed columns | It reads columns by position, and those are only appended. |
+| The past | A read of the past teaches, and is answered from the runs before its watermark and a scan of the rest. |
+| Rights | Are checked for the query as if it scanned. Any reader can teach, within the limits for a role and a table, and a role gets 64 samples and then one in 30 s. `sys.projections` shows it only to those who may read its table, and has no constants. At first it also showed to a role that may only insert, who could have probed for a group by `stored_rows`. |
+| Backup and restore | It is in no backup. Nothing is learnt while a restore runs. |
+| A full disk | A keeper that has no room for spills has all that it keeps forgotten, at 2 GB free by default. Rows are refused at 1 GB or less. |
+| A wrong clock | Idleness and rests are on the leader's monotonic clock, so time in which the cluster was stopped does not count. The time of day only affects the bucket for a range with one end. |
+| A half-upgraded cluster | Nothing is counted or learnt below level 3. Nodes of 0.7.0 that ask an upgraded one for a cached result are told that there is none, and compute it. |
+
+## What the cache's going costs
+
+Aggregates that no projection can keep were cached, and now scan each time: `count(DISTINCT)`, `raw.*`, `excluded.*`, and tables of under 500,000 rows.
+So does every report until an upgrade is finalized. Equal queries that run at the same time on one node still share a run.
