@@ -23,7 +23,7 @@ Now a date or a whole period is always a key. Other constants still stay conditi
 
 A client that asks for each account three times in a row would teach a projection for each. So a condition of a learnt projection counts as a value that was seen, also for a later leader.
 
-Some shapes cannot be lifted: `price > $1` makes a group of each row. The cache served those when the constant repeated, so a constant that is asked for six times gets a projection of its own.
+Some shapes cannot be lifted: `price > $1` makes a group of each row. So a constant that is asked for six times gets a projection of its own.
 
 ## Estimates
 
@@ -53,9 +53,17 @@ Nothing is learnt beyond a budget and nothing forgotten below twice that, and wh
 | Backup and restore | It is in no backup. Nothing is learnt while a restore runs. |
 | A full disk | A keeper that has no room for spills has all that it keeps forgotten, at 2 GB free by default. Rows are refused at 1 GB or less. |
 | A wrong clock | Idleness and rests are on the leader's monotonic clock, so time in which the cluster was stopped does not count. The time of day only affects the bucket for a range with one end. |
-| A half-upgraded cluster | Nothing is counted or learnt below level 3. Nodes of 0.7.0 that ask an upgraded one for a cached result are told that there is none, and compute it. |
+| A half-upgraded cluster | Nothing is counted or learnt below level 3. |
 
-## What the cache's going costs
+## The cache stays
 
-Aggregates that no projection can keep were cached, and now scan each time: `count(DISTINCT)`, `raw.*`, `excluded.*`, and tables of under 500,000 rows.
-So does every report until an upgrade is finalized. Equal queries that run at the same time on one node still share a run.
+The plan was to delete the cache of aggregates and its sharing between nodes. The commit "Delete the cache of aggregates, always keep a period as a key, and describe projections" does so, and the next puts it back.
+In the rush on an idle 32-core machine, one run each, all four shapes were learnt within a second. But scans took all cores that readers may have, and after 60 s two projections were still not made.
+
+| | Held | R2, R3 and R5: p50, ms | CPU-s per M rows |
+|---|---|---|---|
+| 0.7.0 | Yes | 19, 16, 22 | 13.1 |
+| Learning, without the cache | No | 7,545, 21,905, 12,837 | 19.5 |
+
+Netting a day takes 0.35 CPU-seconds, and 30 readers a second ask for it. Making its projection reads every day, so it takes as long as many such reports, and the cache is what answers meanwhile.
+Only the results above 6 MB that were kept on disk are gone.

@@ -34,7 +34,7 @@ final class ReportsBench implements Callable<Integer> {
 
   private boolean measure(Target target, Loaded loaded) throws SQLException {
     System.out.printf("%nMedian and worst ms on %,d rows:%n", loaded.workload().shape().rows());
-    Figures.label("").printf("%18s%18s%18s%n", "scanned", "raw.trades", "repeated");
+    Figures.label("").printf("%18s%18s%18s%n", "no cache", "raw.trades", "repeated, cached");
     try (Connection cold = target.endpoints().connect(0, TIMEOUT_SECONDS);
         Connection warm = target.endpoints().connect(0, TIMEOUT_SECONDS);
         Client client = new Client(target.endpoints(), 0, TIMEOUT_SECONDS)) {

@@ -43,6 +43,8 @@ class MaterializedViewsTest {
   private static final String VERSIONED =
       "CREATE TABLE e (id int, v int, x text, PRIMARY KEY (id, v)) WITH (version_column = v)";
 
+  private static final String CACHE_MISSES =
+      "SELECT value::bigint FROM sys.meters WHERE name = 'winnow.query.cache' AND tags LIKE '%miss%'";
   private static final String KEPT_READS =
       "SELECT value::bigint FROM sys.meters WHERE name = 'winnow.query.groups.reads'";
 
@@ -260,9 +262,13 @@ class MaterializedViewsTest {
     Path doubted =
         files().stream().filter(file -> !file.equals(unversioned)).findAny().orElseThrow();
     byte[] bytes = Files.readAllBytes(doubted);
+    String cached = "SELECT max(x) FROM latest.e";
+    rows(db, cached);
+    long misses = number(db, CACHE_MISSES);
 
     node.ledger().propose(new OrderCommand.DoubtSupersessions()).join();
-    assertThat(rows(db, "SELECT max(x) FROM latest.e")).containsExactly("new");
+    assertThat(rows(db, cached)).containsExactly("new");
+    assertThat(number(db, CACHE_MISSES)).isEqualTo(misses + 1);
     stop();
     Files.write(doubted, bytes);
     start();

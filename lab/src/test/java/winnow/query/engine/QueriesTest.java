@@ -284,7 +284,7 @@ class QueriesTest {
   }
 
   @Test
-  void aRepeatedAggregateFollowsNewRowsAndStillAnswersEarlierWatermarks() throws SQLException {
+  void aCachedAggregateFollowsNewRowsAndStillAnswersEarlierWatermarks() throws SQLException {
     Sql.execute(sql, "CREATE TABLE grows (id bigint PRIMARY KEY)");
     String total = "SELECT sum(id) FROM grows";
     copy("grows", "SELECT * FROM generate_series(1, 9999)");
@@ -296,6 +296,8 @@ class QueriesTest {
     assertThat(Sql.number(sql, total)).isEqualTo(50_005_000);
     Sql.execute(sql, "INSERT INTO grows VALUES (7, 'again'), (20000, 'new')");
     assertThat(Sql.number(sql, total)).isEqualTo(50_025_000);
+    assertThat(Sql.rows(sql, "EXPLAIN ANALYZE " + total))
+        .anyMatch(line -> line.contains("from sequence number"));
     assertThat(Sql.rows(sql, "SELECT id FROM grows WHERE note = 'new' OR note = 'again'"))
         .containsExactly("20000");
     assertThat(Sql.number(sql, "SELECT count(*) FROM grows WHERE note IS NULL")).isEqualTo(10_000);
@@ -305,6 +307,32 @@ class QueriesTest {
       assertThat(Sql.number(pinned, total)).isEqualTo(49_995_000);
       assertThat(Sql.rows(pinned, "SELECT id FROM grows WHERE id IN (9999, 10000, 20000)"))
           .containsExactly("9999");
+    }
+  }
+
+  /** A keeper that answers late is passed over, so one of several queries has to show it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT code, sum(amount) FROM trades WHERE id <> %d GROUP BY 1 ORDER BY 1",
+        "SELECT id, sum(amount) FROM trades WHERE id <> %d GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3"
+      })
+  void whatOneNodeHasComputedTheOthersReuse(String template) throws SQLException {
+    String misses =
+        "SELECT value FROM sys.meters WHERE name = 'winnow.query.cache' AND tags = 'result=miss'";
+    try (Connection second = cluster.connect(1);
+        Connection third = cluster.connect(2)) {
+      long missed = 1;
+      for (int id = 0; missed > 0; id++) {
+        assertThat(id).as("queries that some node computed again").isLessThan(30);
+        List<String> expected = Sql.rows(sql, template.formatted(id));
+        missed = 0;
+        for (Connection other : List.of(second, third)) {
+          missed -= Sql.number(other, misses);
+          assertThat(Sql.rows(other, template.formatted(id))).isEqualTo(expected);
+          missed += Sql.number(other, misses);
+        }
+      }
     }
   }
 

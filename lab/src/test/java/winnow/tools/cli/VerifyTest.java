@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.wire.Envelope;
-import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.tools.cli.VerifySlice.Finding;
 import winnow.tools.files.Meddling;
@@ -33,7 +32,7 @@ class VerifyTest {
 
   @BeforeAll
   static void start(@TempDir Path data) throws IOException, SQLException {
-    cluster = ProcessCluster.start(data, 1, "exchange.minRows=100", "learn.leastRows=1");
+    cluster = ProcessCluster.start(data, 1, "exchange.minRows=100");
     db = cluster.connect(0);
     execute(
         db,
@@ -74,11 +73,12 @@ class VerifyTest {
 
   @Test
   void aRepeatedAuditReadsTheRowsAgain() throws SQLException {
-    for (int audit = 0; audit < 6; audit++) {
-      assertThat(verify()).contains("all verdicts agree");
-      Pause.millis(400);
-    }
-    assertThat(number(db, "SELECT count(*) FROM sys.projections")).isZero();
+    String cached = "SELECT sum(value) FROM sys.meters WHERE name = 'winnow.query.cache'";
+    long before = number(db, cached);
+
+    assertThat(List.of(verify(), verify())).allMatch(said -> said.contains("all verdicts agree"));
+
+    assertThat(number(db, cached)).isEqualTo(before);
   }
 
   @Test

@@ -31,8 +31,10 @@ public enum HeapShare {
   STATEMENTS(3),
   /** Plans of recent queries, and what they showed of the data. */
   PLAN_CACHE(1),
-  /** The recent runs of projections, and the indexes of their files. */
-  KEPT_GROUPS(2.25),
+  /** Aggregates of frozen segments. */
+  AGGREGATE_CACHE(1.75),
+  /** The indexes of the files of materialized views. */
+  KEPT_GROUPS(0.5),
   /** What the ledger's leader remembers of the aggregates that are asked for. */
   LEARNING(0.25),
   /** The footers and column indexes of segments that stay open between their uses. */

@@ -62,6 +62,7 @@ public enum Setting {
   ORDER_PREVIEW_ROWS("order.previewRows", 16_384),
   ORDER_WINDOW_ROWS("order.windowRows", 200_000),
   PROJECTION_RUN_ROWS("projection.runRows", 4 << 20),
+  QUERY_CACHE_BYTES("query.cacheBytes"),
   QUERY_FEW_GROUPS("query.fewGroups", 1 << 19),
   READ_DIRECT_NODES("read.directNodes", 24),
   READ_SMALL_ROWS("read.smallRows", 1 << 17),

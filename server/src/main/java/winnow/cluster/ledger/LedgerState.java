@@ -104,9 +104,22 @@ public record LedgerState(
 
   /** What was learnt of a table goes with it. */
   public LedgerState with(Catalog changed) {
-    LedgerState next = new LedgerState(
-        index, cluster, changed, extents, order, keyMap, barriers, timeline, releases, learnt, viewSlices);
-    return changed.byId() == catalog.byId() ? next : next.withLearntOf(table -> changed.table(table) != null);
+    LedgerState next =
+        new LedgerState(
+            index,
+            cluster,
+            changed,
+            extents,
+            order,
+            keyMap,
+            barriers,
+            timeline,
+            releases,
+            learnt,
+            viewSlices);
+    return changed.byId() == catalog.byId()
+        ? next
+        : next.withLearntOf(table -> changed.table(table) != null);
   }
 
   /** With only what was learnt of some tables. */

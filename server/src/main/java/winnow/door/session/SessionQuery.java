@@ -228,7 +228,9 @@ public final class SessionQuery {
                     point == null || point.chosen()
                         ? access::shown
                         : catalog -> ClosedRows.coveredBy(access.shown(catalog), watermark),
-                    table -> (!outsider && read.contains(table)) || mayRead(access, state.catalog(), table),
+                    table ->
+                        (!outsider && read.contains(table))
+                            || mayRead(access, state.catalog(), table),
                     mayMove == null || variables.asOf() != null || state != real
                         ? null
                         : (later, to) -> mayMove.getAsBoolean() && move(real, later, to)));

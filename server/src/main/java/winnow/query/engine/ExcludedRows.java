@@ -112,7 +112,7 @@ final class ExcludedRows {
     }
     Plan.Scan uncompared = new Plan.Scan(table, scan.mode(), columns, Expr.and(terms));
     ExcludedRows rest = new ExcludedRows(query, uncompared);
-    if (!RemoteRows.anyPasses(query, rest.losers)) {
+    if (!RemoteRows.anyPasses(query, rest.losers, 0)) {
       return true;
     }
     Plan findings =

@@ -30,23 +30,24 @@ final class LedgerCount {
   private LedgerCount() {}
 
   /**
-   * What a fragment makes of the rows up to the query's watermark.
+   * What a fragment makes of the rows from {@code fromSeq} up to the query's watermark.
    *
    * @param read runs the fragment over a plan
    */
   static Batches rows(
-      Query query, Fragment fragment, Function<ReadPlan, Batches> read) {
+      Query query, Fragment fragment, long fromSeq, Function<ReadPlan, Batches> read) {
     LedgerState state = query.state();
     Plan.Scan scan = fragment.scan();
     long table = scan.table().id();
     Segments.Sums sums = state.extents().sumsOf(table);
-    if (query.floorOf(scan).seq() > 0
+    if (fromSeq > 0
+        || query.floorOf(scan).seq() > 0
         || sums.segments() < MIN_SEGMENTS
         || scan.mode().dropsCancels()
         || !countsAllRows(fragment)
         || !state.extents().holderSets().stream()
             .allMatch(set -> set.holders().stream().anyMatch(state.cluster()::isUp))) {
-      return read.apply(query.plan(0, scan));
+      return read.apply(query.plan(fromSeq, scan));
     }
     long count = count(scan.mode(), sums.rows(), sums.losers());
     long firstSeq = query.watermark();

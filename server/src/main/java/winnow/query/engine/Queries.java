@@ -75,6 +75,7 @@ public final class Queries implements QueryEngine {
       RunningReads running,
       KeyLookup keys,
       Shuffling shuffling,
+      AggregateCache aggregates,
       ViewLayouts views,
       Learning learning,
       KeeperCalls keepers,
@@ -154,6 +155,8 @@ public final class Queries implements QueryEngine {
       Host host, Ledger ledger, Store store, KeyLookup keys, List<SystemTable> systemTables) {
     ReaderCores cores = new ReaderCores(host, ledger);
     Workspace workspace = new Workspace(host, cores::ownCores, new Stamps(host, ledger));
+    long cacheBytes =
+        host.settings().getLong(Setting.QUERY_CACHE_BYTES, HeapShare.AGGREGATE_CACHE.of(host));
     Reads reads = Reads.start(host, ledger, store, keys, workspace, cores);
     workspace.findWinnersWith(new Winners(ledger, keys, reads));
     Exchanges exchanges = Exchanges.start(host, ledger, reads, workspace, cores);
@@ -167,6 +170,7 @@ public final class Queries implements QueryEngine {
             new RunningReads(),
             keys,
             new Shuffling(host, exchanges),
+            new AggregateCache(host, ledger.self(), cacheBytes),
             views,
             new Learning(host, ledger, views),
             new KeeperCalls(host, ledger),
@@ -188,7 +192,6 @@ public final class Queries implements QueryEngine {
         workspace,
         shared.views()::byTable,
         () -> GroupKeepers.unplanned(ledger, shared.views().failures()));
-    RetiredCache.serve(host.network());
     shared.learning().start(new TableSampler(host, shared));
     return new Queries(shared, exchanges, ledger, PlanCaches.bytesForPlans(host));
   }

@@ -169,7 +169,8 @@ final class Query {
   }
 
   private SystemRows systemRows() {
-    return new SystemRows(shared.systemTables(), state().withLearntOf(context.mayRead()), context.shown(), schemas);
+    return new SystemRows(
+        shared.systemTables(), state().withLearntOf(context.mayRead()), context.shown(), schemas);
   }
 
   /** The rows of a plan that has no scan left. */

@@ -42,11 +42,16 @@ final class RemoteRows implements Batches {
     rows = read(plan);
   }
 
-  /** Whether any row passes the scan's filter. */
-  static boolean anyPasses(Query query, Plan.Scan scan) {
+  /** Whether any row from a sequence number on passes the scan's filter. No cache is asked. */
+  static boolean anyPasses(Query query, Plan.Scan scan, long fromSeq) {
+    return anyPasses(query, scan, query.plan(fromSeq, scan));
+  }
+
+  /** The same, for the planned rows. */
+  static boolean anyPasses(Query query, Plan.Scan scan, ReadPlan planned) {
     Plan any =
         new Plan.Limit(new Plan.Project(scan, List.of()), Expr.Literal.of(1, Type.INT8), null);
-    try (Batches found = new RemoteRows(query, query.fragment(any, List.of()), query.plan(0, scan))) {
+    try (Batches found = new RemoteRows(query, query.fragment(any, List.of()), planned)) {
       return found.next() != null;
     }
   }
@@ -91,7 +96,7 @@ final class RemoteRows implements Batches {
     return paged == null ? 0 : paged.heldBytes();
   }
 
-  /** See {@link PagedRows#releasePageIfTaken}. */
+  /** See {@link PagedRows#releasePageIfTaken}. Rows that came through the cache have no page. */
   boolean releasePageIfTaken() {
     return !(rows instanceof PagedRows page) || page.releasePageIfTaken();
   }
@@ -111,7 +116,10 @@ final class RemoteRows implements Batches {
     long table = scan.table().id();
     ReadPlan.requireReadable(query.state(), query.watermark(), table);
     if (keys == null) {
-      return LedgerCount.rows(query, fragment, this::read);
+      return query
+          .shared()
+          .aggregates()
+          .rows(query, fragment, from -> LedgerCount.rows(query, fragment, from, this::read));
     }
     if (keys.size() == 0) {
       return Batches.of(List.of());

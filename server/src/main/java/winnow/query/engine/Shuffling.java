@@ -221,7 +221,7 @@ final class Shuffling {
     }
   }
 
-  /** Groups by one column outside the key are mostly few, and often in the totals. */
+  /** Groups by one column outside the key are mostly few, and often in the cache or the totals. */
   private static boolean mayHaveManyGroups(Plan.Aggregate partial) {
     if (partial.keys().isEmpty() || !Plans.isPlainScan(partial.input()) || !mayShuffle(partial)) {
       return false;

@@ -25,7 +25,7 @@ import winnow.query.sql.Planned;
  * The rows of one statement. They come from an equal query's run, or from its own attempt. An
  * attempt that would have to wait for its turn is dropped, and made again when the turn has come,
  * at the newest watermark if the session allows that. So a statement that waits holds only its plan
- * and its parameters, and then finds the projections that were made meanwhile.
+ * and its parameters, and then finds in the cache what others have computed meanwhile.
  */
 final class StatementRun implements Batches {
   /** A plan is bound, split and compiled, and each of those makes a copy. */

@@ -14,6 +14,8 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
+import winnow.query.engine.AggregateCache.Found;
+import winnow.query.engine.Versions.Version;
 import winnow.query.exec.PlanCaches;
 import winnow.query.exec.PlanWeight;
 import winnow.query.exec.Streams;
@@ -36,6 +38,10 @@ import winnow.query.read.Sketch;
  * <p>One scan bounds every group's sum with a {@link Sketch}. A second aggregates, exactly, only
  * the groups whose bounds are highest. The answer stands if its last row beats the bound of every
  * group left out. If not, the bound is lowered to that row, or all groups are made after all.
+ *
+ * <p>The groups that were made are kept. A later query adds the new rows to them, and raises the
+ * bound by what those rows can have added to any other group. It searches anew only if its last row
+ * does not beat that.
  */
 final class TopGroups {
   private static final int MAX_WANTED = 2048;
@@ -54,6 +60,9 @@ final class TopGroups {
 
   /** Making and merging a partial group costs about as much as scanning this many rows again. */
   private static final int ROWS_WORTH_A_GROUP = 8;
+
+  /** After more new rows than this allows, the kept groups seldom still hold the answer. */
+  private static final int OLD_ROWS_PER_NEW = 8;
 
   /** What earlier queries showed of each grouping: only how to search, never rows. */
   static final class Hints {
@@ -142,8 +151,54 @@ final class TopGroups {
   /** The wanted rows, in order, or null if all groups have to be made. */
   @Nullable List<Batch> rows() {
     Fragment whole = query.fragment(partial, List.of());
-    query.ticket().need(Ticket.Size.QUICK);
-    ReadPlan.requireReadable(query.state(), query.watermark(), whole.scan().table().id());
+    return query
+        .shared()
+        .aggregates()
+        .unlessChanged(
+            query,
+            top,
+            whole.scan(),
+            kept -> {
+              Found advanced = kept == null ? null : advance(whole, kept);
+              return advanced != null ? advanced : find(whole);
+            });
+  }
+
+  /** Null if the new rows are many, or leave the answer in doubt. */
+  private @Nullable Found advance(Fragment whole, Version kept) {
+    LeftOutGroups before = Objects.requireNonNull(kept.leftOut());
+    Plan count =
+        new Plan.Aggregate(
+            whole.scan(), List.of(), List.of(Typing.aggregate("count")), Plan.Phase.PARTIAL);
+    RemoteRows news =
+        query.remote(
+            query.fragment(count, List.of()),
+            query.plan(Math.min(kept.watermark(), query.watermark()), whole.scan()));
+    Streams.drain(news, _ -> {});
+    if (news.scanned().rowsPassed() > before.searchedRows() / OLD_ROWS_PER_NEW) {
+      return null;
+    }
+    ReadPlan extents = Objects.requireNonNull(news.fruitfulPlan());
+    Sketch wanted = before.wanted();
+    Batches counted = query.remote(counting(wanted.counting()), extents);
+    try (Reservation _ = reserve(wanted.counting())) {
+      float[] growth = wanted.sum(after(before.growth(), counted));
+      Found found =
+          finishCandidates(
+              whole,
+              after(kept.rows(), query.remote(whole.with(wanted), extents)),
+              new LeftOutGroups(
+                  wanted, before.bound(), before.searchedRows(), List.of(Sketch.toBatch(growth))));
+      double bound = Math.nextUp(before.bound() + wanted.highestUnwanted(growth));
+      return lastValue(found.rows()) > bound ? found : null;
+    }
+  }
+
+  private static Batches after(List<Batch> first, Batches rest) {
+    return Streams.concat(2, part -> part == 0 ? Batches.of(first) : rest);
+  }
+
+  private @Nullable Found find(Fragment whole) {
     int maxBits =
         Math.clamp(
             LongMath.log2(
@@ -174,13 +229,13 @@ final class TopGroups {
         ScanStats scanned = made.scanned();
         if (scanned.extentsTotaled() > 0) {
           // A sketch would have to read the rows.
-          return finish(states);
+          return new Found(finish(states), null);
         } else if (states.isWhole()) {
           if (hint == null
               && states.rows() > Math.max(few, scanned.rowsPassed()) / ROWS_WORTH_A_GROUP) {
             hints.put(grouping, Hint.of(firstBits));
           }
-          return finish(states);
+          return new Found(finish(states), null);
         } else if (hint != null) {
           return null;
         }
@@ -194,21 +249,27 @@ final class TopGroups {
     }
   }
 
-  private @Nullable List<Batch> search(
+  private @Nullable Found search(
       Fragment whole, Sketch sketch, Grouping grouping, Hint tried, int maxBits) {
     Cache<Grouping, Hint> hints = query.shared().hints().known;
     RemoteRows counted = query.remote(counting(sketch));
     float[] counters = sketch.sum(counted);
     ReadPlan extents = counted.fruitfulPlan();
     if (extents == null) {
-      return List.of();
+      return new Found(List.of(), null);
     }
-    DoubleFunction<List<Batch>> above =
-        least -> finish(query.remote(whole.with(sketch.above(counters, least)), extents));
+    DoubleFunction<Found> above =
+        least -> {
+          Sketch wanted = sketch.above(counters, least);
+          return finishCandidates(
+              whole,
+              query.remote(whole.with(wanted), extents),
+              new LeftOutGroups(wanted, least, counted.scanned().rowsPassed(), List.of()));
+        };
     Sketch.Levels levels = new Sketch.Levels(counters);
     double bound = levels.boundLeaving(tried.counters);
-    List<Batch> found = above.apply(bound);
-    double last = lastValue(found);
+    Found found = above.apply(bound);
+    double last = lastValue(found.rows());
     int used = levels.countAbove(0);
     int needed = levels.countAbove(last);
 
@@ -243,6 +304,19 @@ final class TopGroups {
             ? call.arguments().getFirst()
             : Expr.Literal.of(1, Type.INT8));
     return query.fragment(new Plan.Project(aggregate.input(), outputs), List.of()).with(sketch);
+  }
+
+  private Found finishCandidates(Fragment whole, Batches states, LeftOutGroups leftOut) {
+    if (!AggregateCache.keeps(query, top, whole.scan())) {
+      return new Found(finish(states), null);
+    }
+    Plan merge = aggregate.as(Plan.Phase.MERGE, new Plan.Input(0, partial.types()));
+    try (Pulled merged =
+        new Pulled(query.execution().run(merge, _ -> states), Long.MAX_VALUE, Versions.MAX_BYTES)) {
+      Version kept =
+          merged.isWhole() ? Version.at(query.watermark(), merged.batches(), leftOut) : null;
+      return new Found(finish(merged), kept);
+    }
   }
 
   /** Twice the counters for each four times the rows. */

@@ -147,6 +147,12 @@ public final class Reads {
         .thenCompose(_ -> ReadPlan.at(volumes(), state, until, table, offsets));
   }
 
+  /** Those that a read at the first of two watermarks showed. */
+  public CompletableFuture<ReadPlan> superseded(
+      LedgerState state, long table, long from, long until) {
+    return superseded(state, table, from, until, (seq, _) -> seq < from);
+  }
+
   public RowFetch rowFetch() {
     return holder.rowFetch();
   }

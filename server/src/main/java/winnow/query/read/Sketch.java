@@ -73,6 +73,23 @@ public record Sketch(int bits, boolean negated, boolean nullsFirst, long @Nullab
     return new Sketch(bits, negated, nullsFirst, marks);
   }
 
+  /** The same sketch, for making counters. */
+  public Sketch counting() {
+    return new Sketch(bits, negated, nullsFirst, null);
+  }
+
+  /** The highest of the counters that are not wanted. */
+  public float highestUnwanted(float[] counters) {
+    long[] marks = Objects.requireNonNull(wanted);
+    float highest = 0;
+    for (int i = 0; i < counters.length; i++) {
+      if (counters[i] > highest && ((marks[i / Long.SIZE] >>> i) & 1) == 0) {
+        highest = counters[i];
+      }
+    }
+    return highest;
+  }
+
   /** How many counters are how high, to within 1%. */
   public static final class Levels {
     private final int[] counts = new int[LEVELS];

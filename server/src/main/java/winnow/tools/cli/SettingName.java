@@ -13,12 +13,12 @@ final class SettingName implements ITypeConverter<String> {
   static final Set<String> KNOWN =
       Stream.of(Setting.values()).map(Setting::key).collect(Collectors.toUnmodifiableSet());
 
-  /** They have no effect, but a node that was set up for an earlier release must still start. */
-  private static final Set<String> RETIRED = Set.of("order.backlogWidening", "query.cacheBytes");
+  /** It has no effect, but a node that was set up for 0.6.0 must still start. */
+  private static final String RETIRED = "order.backlogWidening";
 
   @Override
   public String convert(String name) {
-    if (!KNOWN.contains(name) && !RETIRED.contains(name)) {
+    if (!KNOWN.contains(name) && !name.equals(RETIRED)) {
       String area = name.substring(0, name.indexOf('.') + 1);
       List<String> alike = KNOWN.stream().filter(known -> known.startsWith(area)).sorted().toList();
       throw new TypeConversionException(

@@ -51,7 +51,7 @@ public final class ViewLayouts {
 
   private final Ledger ledger;
   private volatile Known known =
-      new Known(ObjectSet.of(List.of()), Map.of(), Map.of(),  Map.of(), Map.of());
+      new Known(ObjectSet.of(List.of()), Map.of(), Map.of(), Map.of(), Map.of());
 
   public ViewLayouts(Ledger ledger) {
     this.ledger = ledger;
@@ -124,9 +124,7 @@ public final class ViewLayouts {
       KeptLayout layout = planned.computeIfAbsent(id, _ -> plan.get());
       next.byTable
           .computeIfAbsent(layout.shown().table(), _ -> new ArrayList<>())
-          .add(
-              new Entry(
-                  id, layout, slices));
+          .add(new Entry(id, layout, slices));
     } catch (RuntimeException failure) {
       next.failures.put(id, faultOf(id, WinnowException.of(failure)));
     }

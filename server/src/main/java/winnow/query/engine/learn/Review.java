@@ -151,7 +151,9 @@ final class Review {
         learnt.role(),
         learnt.slices(),
         learnt.id() == 0 ? learnt.bytes() : bytesOf(-learnt.id(), state, now),
-        Double.isNaN(measured) ? rates.rowsPerSecond(learnt.table(), now) * learnt.nanosPerRow() / 1e9 : measured);
+        Double.isNaN(measured)
+            ? rates.rowsPerSecond(learnt.table(), now) * learnt.nanosPerRow() / 1e9
+            : measured);
   }
 
   private double measuredCores(long ledgerId) {
@@ -194,7 +196,8 @@ final class Review {
       }
     }
     List<Cost> costs = costs(state, now);
-    List<Cost> steady = costs.stream().filter(one -> !Double.isNaN(measuredCores(one.id()))).toList();
+    List<Cost> steady =
+        costs.stream().filter(one -> !Double.isNaN(measuredCores(one.id()))).toList();
     if (!reasons.isEmpty() || costs.isEmpty()) {
       return reasons;
     } else if (budget.diskUse(costs, state.cluster()) > MOST_OF_BUDGET) {
