@@ -201,7 +201,7 @@ final class GroupKeeping {
     int rank = slice.keepers.indexOf(keeper.ledger().self());
     boolean isNear = slice.isNear(state.watermark());
     if (rank < 0
-        || slice.advancing
+        || slice.isAdvancing()
         || slice.stack.isDropped()
         || copying.contains(slice)
         || (isNear && slice.isLive() && slice.error() == null)
@@ -266,7 +266,7 @@ final class GroupKeeping {
 
   private CompletableFuture<Boolean> compute(KeptSlice slice) {
     slice.mirrors = false;
-    return slice.advancing || slice.isResting() || !slice.isBehind(keeper.ledger().state())
+    return slice.isAdvancing() || slice.isResting() || !slice.isBehind(keeper.ledger().state())
         ? CompletableFuture.completedFuture(false)
         : steps.stepAlone(slice).thenApply(_ -> true);
   }

@@ -53,8 +53,14 @@ final class KeptSlice {
   /** In the order in which readers ask them. This node may no longer be one. */
   List<Integer> keepers = List.of();
 
-  /** Whether this node is computing its next runs. */
-  boolean advancing;
+  /** Whether a long step of it is under way. */
+  boolean stepsAlone;
+
+  /** Completes on the loop, when the shared steps that it takes part in have added their runs. */
+  CompletableFuture<?> sharedSteps = CompletableFuture.completedFuture(true);
+
+  /** Where the last of those ends. */
+  long sharedEnd;
 
   /** Whether its last runs came from another keeper, which then merges them too. */
   boolean mirrors;
@@ -104,6 +110,16 @@ final class KeptSlice {
     return layout.shown().table();
   }
 
+  /** Whether this node is computing its next runs. */
+  boolean isAdvancing() {
+    return stepsAlone || !sharedSteps.isDone();
+  }
+
+  /** Where its next step starts, if those under way succeed. */
+  long nextStart() {
+    return sharedSteps.isDone() ? stack.end() : sharedEnd;
+  }
+
   /** Where the runs have to start for a read at this watermark. */
   long startAt(LedgerState state, long watermark) {
     return layout.subtracts() ? 0 : state.catalog().floorOf(table()).at(watermark);
@@ -149,9 +165,14 @@ final class KeptSlice {
     return waiters.getLast().released;
   }
 
-  /** The watermarks that readers wait for. */
+  /** The watermarks that readers wait for, and that no shared step under way reaches. */
   long[] awaited() {
-    return waiters.stream().mapToLong(Waiter::watermark).sorted().toArray();
+    long reached = sharedSteps.isDone() ? -1 : sharedEnd;
+    return waiters.stream()
+        .mapToLong(Waiter::watermark)
+        .filter(wanted -> wanted > reached)
+        .sorted()
+        .toArray();
   }
 
   /** Lets go of the readers that it can answer, or that have waited since this time. */

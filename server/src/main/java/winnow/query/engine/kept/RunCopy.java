@@ -141,7 +141,7 @@ final class RunCopy {
   /** What it has meanwhile computed for its own readers comes first. */
   private CompletableFuture<Boolean> adopt(
       List<GroupRun> runs, long end, GroupMessages.Copied copied) {
-    if (slice.advancing || slice.stack.end() != end || slice.stack.isDropped()) {
+    if (slice.isAdvancing() || slice.stack.end() != end || slice.stack.isDropped()) {
       runs.forEach(keeper.folder()::delete);
       return CompletableFuture.completedFuture(true);
     }

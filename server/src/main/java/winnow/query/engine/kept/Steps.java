@@ -1,5 +1,7 @@
 package winnow.query.engine.kept;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +43,10 @@ final class Steps {
   private static final int LARGE_CUTS_PER_RUN = 64;
 
   private static final long APART_MILLIS = 10_000;
+
+  /** The next step reads while those before it compute, so a costly slice holds up no other. */
+  private static final int SHARED_AT_ONCE = 3;
+
   private static final int BUILDS_AT_ONCE = 3;
   private static final int AWAITED_AT_ONCE = 8;
   private static final long SMALL_MERGE_GROUPS = 1 << 15;
@@ -54,7 +60,8 @@ final class Steps {
   private final Keeper keeper;
   private final Cuts cuts = new Cuts();
   private final Set<KeptSlice> live = new LinkedHashSet<>();
-  private final Set<Source> stepping = new HashSet<>();
+  private final Set<Source> reading = new HashSet<>();
+  private final Multiset<Source> stepping = HashMultiset.create();
   private final Places builds;
   private final Places catchUps;
   private final Places awaited;
@@ -105,28 +112,33 @@ final class Steps {
     anyLive = !live.isEmpty();
     Map<Source, List<KeptSlice>> ready = new LinkedHashMap<>();
     for (KeptSlice slice : live) {
-      if (slice.advancing || slice.isResting() || !slice.isBehind(state)) {
+      if (slice.stepsAlone
+          || slice.isResting()
+          || !slice.isBehind(state)
+          || (slice.isAdvancing() && slice.nextStart() == state.watermark())) {
         continue;
       }
       long[] wanted = slice.awaited();
       if (maySharedStep(slice, state, wanted.length > 0 ? wanted[0] : state.watermark())) {
         Source source = new Source(slice.table(), slice.layout.stored().mode());
         ready.computeIfAbsent(source, _ -> new ArrayList<>()).add(slice);
-      } else if (wanted.length > 0 || (isEager && slice.isNear(state.watermark()))) {
+      } else if (!slice.isAdvancing()
+          && (wanted.length > 0 || (isEager && slice.isNear(state.watermark())))) {
         var _ = stepAlone(slice);
       }
     }
     ready.forEach(
         (source, slices) -> {
           if ((isEager || slices.stream().anyMatch(slice -> slice.awaited().length > 0))
-              && stepping.add(source)) {
+              && stepping.count(source) < SHARED_AT_ONCE
+              && reading.add(source)) {
             stepTogether(source, slices, state);
           }
         });
   }
 
   private boolean maySharedStep(KeptSlice slice, LedgerState state, long wanted) {
-    long end = slice.stack.end();
+    long end = slice.nextStart();
     RowFloor floor = state.catalog().floorOf(slice.table());
     return slice.error() == null
         && keeper.nowMillis() >= slice.apartUntilMillis
@@ -141,13 +153,13 @@ final class Steps {
   /** Many rows that make few groups cost more to send than a read of their own does. */
   private boolean isBetterAggregated(KeptSlice slice, LedgerState state) {
     long largeCuts =
-        (state.watermark() - slice.stack.end()) * LARGE_CUTS_PER_RUN / keeper.runRows();
+        (state.watermark() - slice.nextStart()) * LARGE_CUTS_PER_RUN / keeper.runRows();
     return slice.hasFewGroups && largeCuts > 0 && largeCuts >= cutsOf(slice, state).length;
   }
 
   /** The watermarks at which a slice's next runs should end, up to the newest. */
   private long[] cutsOf(KeptSlice slice, LedgerState state) {
-    long end = slice.stack.end();
+    long end = slice.nextStart();
     return Stream.of(
             cuts.between(end, state.watermark(), keeper.nowMillis()),
             slice.awaited(),
@@ -160,13 +172,12 @@ final class Steps {
   }
 
   private void stepTogether(Source source, List<KeptSlice> ready, LedgerState state) {
-    long from = ready.stream().mapToLong(slice -> slice.stack.end()).min().orElseThrow();
+    long from = ready.stream().mapToLong(KeptSlice::nextStart).min().orElseThrow();
     long to = Math.min(state.watermark(), from + LongStep.numbersHeld(keeper));
-    List<KeptSlice> slices = ready.stream().filter(slice -> slice.stack.end() < to).toList();
+    List<KeptSlice> slices = ready.stream().filter(slice -> slice.nextStart() < to).toList();
     LongStream.Builder ends = LongStream.builder().add(to);
     for (KeptSlice slice : slices) {
-      slice.advancing = true;
-      ends.add(slice.stack.end());
+      ends.add(slice.nextStart());
       Arrays.stream(cutsOf(slice, state)).filter(cut -> cut < to).forEach(ends);
     }
     List<Plan.Aggregate> plans =
@@ -176,10 +187,20 @@ final class Steps {
     sharedSteps.increment();
     CompletableFuture<?> read =
         CompletableFuture.completedFuture(step).thenCompose(SharedStep::read);
-    CompletableFuture<?>[] added = new CompletableFuture<?>[slices.size()];
-    Arrays.setAll(added, at -> takePart(slices.get(at), plans.get(at), step, read));
+    stepping.add(source);
+    for (int at = 0; at < slices.size(); at++) {
+      takePart(slices.get(at), plans.get(at), step, read, to);
+    }
     var _ =
-        CompletableFuture.allOf(added)
+        read.whenCompleteAsync(
+            (_, _) -> {
+              reading.remove(source);
+              advance(false);
+            },
+            keeper.loop());
+    var _ =
+        CompletableFuture.allOf(
+                slices.stream().map(slice -> slice.sharedSteps).toArray(CompletableFuture[]::new))
             .whenComplete(
                 (_, _) -> {
                   step.close();
@@ -188,11 +209,11 @@ final class Steps {
                 });
   }
 
-  /** Completes on the loop. A slice that fails is left to a long step, which tells why. */
-  private CompletableFuture<?> takePart(
-      KeptSlice slice, Plan.Aggregate plan, SharedStep step, CompletableFuture<?> read) {
-    long from = slice.stack.end();
-    return read.thenCompose(
+  private void takePart(
+      KeptSlice slice, Plan.Aggregate plan, SharedStep step, CompletableFuture<?> read, long to) {
+    long from = slice.nextStart();
+    CompletableFuture<List<GroupRun>> made =
+        read.thenCompose(
             _ ->
                 keeper
                     .work()
@@ -200,27 +221,35 @@ final class Steps {
                         KeeperWork.Sort.STEP,
                         slice.bindings(Priority.HIGH),
                         slice,
-                        execution -> step.runsOf(slice, plan, from, execution)))
-        .whenCompleteAsync(
-            (runs, failure) -> {
-              slice.advancing = false;
-              if (failure == null) {
-                runs.forEach(run -> slice.stack.add(run, keeper.nowMillis()));
-              } else if (WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)) {
-                slice.noteFailure(failure);
-              } else {
-                slice.apartUntilMillis = keeper.nowMillis() + APART_MILLIS;
-              }
-              settle(slice);
-            },
-            keeper.loop());
+                        execution -> step.runsOf(slice, plan, from, execution)));
+    slice.sharedEnd = to;
+    slice.sharedSteps =
+        slice
+            .sharedSteps
+            .handle((_, _) -> true)
+            .thenCompose(_ -> made)
+            .whenCompleteAsync((runs, failure) -> add(slice, runs, failure), keeper.loop());
+  }
+
+  /** A slice that fails is left to a long step, which tells why. */
+  private void add(KeptSlice slice, List<GroupRun> runs, @Nullable Throwable failure) {
+    if (failure == null && runs.getFirst().span().from() == slice.stack.end()) {
+      runs.forEach(run -> slice.stack.add(run, keeper.nowMillis()));
+    } else if (failure == null) {
+      runs.forEach(keeper.folder()::delete);
+    } else if (WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)) {
+      slice.noteFailure(failure);
+    } else {
+      slice.apartUntilMillis = keeper.nowMillis() + APART_MILLIS;
+    }
+    settle(slice);
   }
 
   /**
    * Takes a slice some way toward the newest watermark. It completes on the loop, and never fails.
    */
   CompletableFuture<?> stepAlone(KeptSlice slice) {
-    slice.advancing = true;
+    slice.stepsAlone = true;
     longSteps.increment();
     boolean isRead = slice.isLive() && slice.startsRight(state(), state().watermark());
     Places places = isRead ? awaited : slice.isNear(state().watermark()) ? catchUps : builds;
@@ -234,7 +263,7 @@ final class Steps {
   }
 
   private boolean endAlone(KeptSlice slice, @Nullable Throwable failure) {
-    slice.advancing = false;
+    slice.stepsAlone = false;
     if (failure == null) {
       slice.noteSuccess();
     } else {
