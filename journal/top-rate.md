@@ -86,6 +86,9 @@ Only sealing meets 220 bytes, but a sealed log cannot be overwritten, so on this
 The form to try is one file, the log with a footer appended, so that repair, backups and stubs still move one file with one checksum. That needs logs that are byte-equal on all holders.
 Only the last line would raise the rate here, by up to 38%.
 
+**Freezing at the lowest priority** let a lone node on 4 busy cores load 1.71 and 1.58 M rows/s, in turn with 1.46 and 1.39. But that only puts the work off until after the load, while
+scans read logs. And every collection would wait for a thread that the scheduler has just passed over.
+
 **No traps in compiled code** (`PerMethodTrapLimit=0`). A lone node's first 15 million rows cost 2.7 CPU-s a million, and warm ones 1.5, so less recompiling was worth a run. It cost 3.2.
 
 ## With other features
