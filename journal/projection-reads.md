@@ -76,6 +76,7 @@ Before the fault it took 30 to 50 ms. This was not repeated at the benchmark's p
 On a cold cluster with 10,000 segments, all four shapes were learnt within 7 s. But making them took 45, 60, 77 and 107 s, beside about 40 scans of the same rows.
 
 Readers could wait for the projection, but that would tie them to a build that may take minutes or fail. So they **give way**: while keepers say that they are making a matching projection, its large scans share one turn on each node.
+A read that is known to be quick, such as that of the rows since a cached result, goes on as before.
 A scan that is under way when one is learnt takes that turn or queues for it. Once the projection has answered anybody on the node, the queue empties and the running scan starts over, once at most.
 
 Three of the four were then made in about 40 s, and R3's was not after 50. That run still had the cache of aggregates, and the earlier one did not. Its reports were all late, so this alone does not cure a cold start.

@@ -75,7 +75,7 @@ final class Shuffling {
 
   /** The rows of a sealed plan that has shuffles. */
   Batches open(Query query, Fragment fragment) {
-    query.ticket().need(Ticket.Size.LARGE);
+    query.ticket().need(() -> Ticket.Size.LARGE);
     long rows =
         Plans.scans(fragment.plan()).mapToLong(scan -> query.estimate(scan).rows()).max().orElse(0);
     return exchanges.open(query.state(), fragment, query.execution(), rows);

@@ -63,6 +63,8 @@ public final class Ticket implements AutoCloseable {
   private final List<Runnable> watches = new ArrayList<>(0);
   private boolean mayStartOver;
   private boolean givesWay;
+  private boolean readsMuch;
+  private boolean isYielding;
   private boolean hasStartedOver;
   private boolean hasRestarted;
   private volatile Size size = Size.NONE;
@@ -93,6 +95,8 @@ public final class Ticket implements AutoCloseable {
   void runsIn(Scratch memory) {
     scratch = memory;
     watches.clear();
+    givesWay = false;
+    readsMuch = false;
   }
 
   /**
@@ -113,16 +117,19 @@ public final class Ticket implements AutoCloseable {
   }
 
   /**
-   * Says that other work will soon make the statement's own needless. All such statements on a node
-   * share one large turn, so that they still get on, and leave that work the cores.
+   * Says that other work will soon make this attempt's scans needless. All such statements on a
+   * node share one turn for their large reads, so that they still get on, and leave that work the
+   * cores.
    */
   public void giveWay() {
-    if (!givesWay) {
-      givesWay = true;
-      if (size == Size.LARGE && place != null) {
-        size = Size.NONE;
-        need(Size.LARGE);
-      }
+    givesWay = true;
+    yieldIfDue();
+  }
+
+  private void yieldIfDue() {
+    if (givesWay && readsMuch && !isYielding && size == Size.LARGE && place != null) {
+      size = Size.NONE;
+      need(Size.LARGE);
     }
   }
 
@@ -139,6 +146,7 @@ public final class Ticket implements AutoCloseable {
     close();
     size = Size.NONE;
     givesWay = false;
+    isYielding = false;
     guess = null;
   }
 
@@ -167,10 +175,13 @@ public final class Ticket implements AutoCloseable {
     }
   }
 
-  /** As {@link #need}, for a size that is guessed, and may be known better after a wait. */
+  /** As {@link #need}, for a read whose size is guessed, and may be known better after a wait. */
   public void need(Supplier<Size> likely) {
     guess = likely;
-    need(likely.get());
+    Size wanted = likely.get();
+    readsMuch |= wanted == Size.LARGE;
+    yieldIfDue();
+    need(wanted);
     guess = null;
   }
 
@@ -210,10 +221,11 @@ public final class Ticket implements AutoCloseable {
     close();
     size = wanted;
     enteredMillis = now();
+    isYielding = wanted == Size.LARGE && givesWay && readsMuch;
     Turnstile turns =
         wanted == Size.QUICK
             ? resources.quickTurns
-            : givesWay ? resources.yieldingTurn : resources.largeTurns;
+            : isYielding ? resources.yieldingTurn : resources.largeTurns;
     place = turns.new Place(kind, this::weight, this::isWorking);
     return place.tryEnter(arrivalNanos);
   }

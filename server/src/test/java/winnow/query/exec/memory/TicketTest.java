@@ -29,7 +29,7 @@ class TicketTest {
 
   private Ticket large() {
     Ticket ticket = resources.ticket(WorkKind.OTHER, true);
-    ticket.need(Ticket.Size.LARGE);
+    ticket.need(() -> Ticket.Size.LARGE);
     return ticket;
   }
 
@@ -45,6 +45,19 @@ class TicketTest {
       try (Ticket third = large()) {
         assertThatThrownBy(third::giveWay).isInstanceOf(Ticket.MustWait.class);
       }
+    }
+  }
+
+  @Test
+  void onlyALargeReadGivesWay() {
+    try (Ticket first = large();
+        Ticket cached = resources.ticket(WorkKind.OTHER, true)) {
+      first.giveWay();
+      cached.giveWay();
+      cached.need(() -> Ticket.Size.QUICK);
+      cached.needRoomFor(BYTES / 4);
+      assertThatThrownBy(() -> cached.need(() -> Ticket.Size.LARGE))
+          .isInstanceOf(Ticket.MustWait.class);
     }
   }
 
