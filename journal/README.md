@@ -18,6 +18,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Rolling restarts, and a codec that keeps to the level](rolling-restarts.md)
 - [A newcomer counts only once it works](joining.md)
 - [Quick cuts](quick-cuts.md)
+- [From durable to readable in one ledger entry](round-path.md)
 - [The catalog's identities and past](catalog-past.md)
 - [Tables from before an upgrade](old-tables.md)
 - [What the code assumes of its libraries, and which defaults were unsafe](checked-assumptions.md)
