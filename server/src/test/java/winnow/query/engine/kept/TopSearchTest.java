@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,26 @@ class TopSearchTest {
 
   private static Plan top(Plan rows, List<SortKey> keys, int count) {
     return new Plan.Limit(new Plan.Sort(rows, keys), Expr.Literal.of(count, Type.INT8), null);
+  }
+
+  @Test
+  void aSumThatAnAmendmentLeavesNullComesFirst() {
+    Random random = new Random(1);
+    Trade valued = new Trade(DAY, "amended", 1, -5L);
+    List<Trade> trades = new ArrayList<>(List.of(valued, new Trade(DAY, "amended", 1, null)));
+    Stream.generate(() -> trade(random, Amounts.SIGNED)).limit(30_000).forEach(trades::add);
+    try (ModelledStack kept = new ModelledStack(dir, Plan.Mode.LATEST, 4 << 20)) {
+      kept.stack.add(kept.run(0, 1, trades, List.of()), 0);
+      kept.stack.add(kept.run(1, 2, List.of(), List.of(valued)), 0);
+      Expr sum = Expr.refs(kept.layout.types()).get(FIRST_STATE + 1);
+      Plan top = top(kept.all(), List.of(new SortKey(sum, true, true)), 1);
+      try (RunStack.Pinned all = kept.stack.pin(2)) {
+        long[] ranges = WantedGroups.ALL.ranges(all.runs());
+        Batch found = kept.folder.tops().find(kept.layout, all.runs(), ranges, top, kept.execution);
+        assertThat(kept.text(top, Streams.of(Objects.requireNonNull(found))).getFirst())
+            .contains("amended", "NULL");
+      }
+    }
   }
 
   @Test
