@@ -8,7 +8,7 @@ package winnow.base.host;
  */
 public enum HeapShare {
   /** The filters and newest entries of all key shards. */
-  KEY_INDEX(22),
+  KEY_INDEX(21),
   /** Keys that wait to be judged. */
   KEY_INBOX(4),
   /** Rows and keys on their way in from other nodes. */
@@ -33,8 +33,8 @@ public enum HeapShare {
   PLAN_CACHE(1),
   /** Aggregates of frozen segments. */
   AGGREGATE_CACHE(1.75),
-  /** The indexes of the files of materialized views. */
-  KEPT_GROUPS(0.5),
+  /** Projections' recent runs, the indexes of their files, and the bounds of their top groups. */
+  KEPT_GROUPS(1.5),
   /** What the ledger's leader remembers of the aggregates that are asked for. */
   LEARNING(0.25),
   /** The footers and column indexes of segments that stay open between their uses. */

@@ -54,11 +54,11 @@ public final class TopSearch {
 
   /** It remembers no more than these bytes. */
   TopSearch(long bytes) {
-    bounds = cache(bytes / 2, (_, layer) -> layer.bounds().sizeBytes());
+    bounds = cache(bytes / 8 * 3, (_, layer) -> layer.bounds().sizeBytes());
     excerpts = cache(bytes / 8 * 3, (_, excerpt) -> excerpt.sizeBytes());
     found =
         cache(
-            bytes / 8,
+            bytes / 4,
             (key, rows) -> rows.sizeBytes() + PlanWeight.of(List.of(key.query.condition())));
   }
 
