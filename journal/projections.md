@@ -23,7 +23,7 @@ Now a date or a whole period is always a key. Other constants still stay conditi
 
 A client that asks for each account three times in a row would teach a projection for each. So a condition of a learnt projection counts as a value that was seen, also for a later leader.
 
-Some shapes cannot be lifted: `price > $1` makes a group of each row. So a constant that is asked for six times gets a projection of its own.
+Some shapes cannot be lifted: `price > $1` makes a group of each row. While the cache was to go, each constant that repeated got a projection of its own. That went when the cache stayed.
 
 ## Estimates
 
@@ -37,7 +37,7 @@ It errs low on purpose: one that is too large is found when the keepers report i
 | Day, account, symbol | 82 | 168 |
 
 The budget for the processor is in cores, and not in time for each row. Otherwise a table that hardly grows could have no more projections than one at a million rows a second.
-Nothing is learnt beyond a budget and nothing forgotten below twice that, and what is forgotten rests for a time that doubles. So none flaps.
+Nothing is learnt beyond a budget and nothing forgotten below two to four times that, and what is forgotten rests for a time that doubles. So none flaps.
 
 ## What meets it
 
@@ -51,7 +51,7 @@ Nothing is learnt beyond a budget and nothing forgotten below twice that, and wh
 | The past | A read of the past teaches, and is answered from the runs before its watermark and a scan of the rest. |
 | Rights | Are checked for the query as if it scanned. Any reader can teach, within the limits for a role and a table, and a role gets 64 samples and then one in 30 s. `sys.projections` shows it only to those who may read its table, and has no constants. At first it also showed to a role that may only insert, who could have probed for a group by `stored_rows`. |
 | Backup and restore | It is in no backup. Nothing is learnt while a restore runs. |
-| A full disk | A keeper that has no room for spills has all that it keeps forgotten, at 2 GB free by default. Rows are refused at 1 GB or less. |
+| A full disk | A keeper that has no room for spills drops its own copies, at 2 GB free by default. Rows are refused at 1 GB or less. At first it had them forgotten, so one full disk turned all reports into scans. |
 | A wrong clock | Idleness and rests are on the leader's monotonic clock, so time in which the cluster was stopped does not count. The time of day only affects the bucket for a range with one end. |
 | A half-upgraded cluster | Nothing is counted or learnt below level 3. |
 

@@ -216,13 +216,6 @@ class LearningTest {
   }
 
   @Test
-  void aShapeThatIsTooDearIsKeptForConstantsThatRepeat() throws Exception {
-    startWithRows();
-    teach(i -> "SELECT sum(quantity) FROM fills WHERE price > " + (i % 2 == 0 ? 100 : 5000));
-    assertThat(rows(db, LEARNT)).containsExactly("|price", "|price");
-  }
-
-  @Test
   void oneThatFailsIsForgottenAndNotLearntAgainAtOnce() throws Exception {
     startWithRows();
     IntFunction<String> report =
@@ -252,15 +245,21 @@ class LearningTest {
   }
 
   @Test
-  void aDiskThatIsNearlyFullGivesUpWhatWasLearnt() throws Exception {
+  void aDiskThatIsNearlyFullGivesUpWhatWasLearntUntilItHasRoom() throws Exception {
     startWithRows();
     teach(LearningTest::ofMember);
     freeBytes.set(1900L << 20);
-    awaitLearnt();
-    pester(db, LearningTest::ofMember);
-    assertThat(rows(db, LEARNT)).isEmpty();
+    long start = System.nanoTime();
+    while (number(db, "SELECT bytes FROM sys.projections") > 0) {
+      assertThat(System.nanoTime() - start).isLessThan(PATIENCE_NANOS);
+      Pause.millis(100);
+    }
     execute(db, ROWS.formatted(40_000, 40_999));
     compare(ofMember(1));
+    assertThat(KeptViews.answer(db, ofMember(1))).isFalse();
+    freeBytes.set(100L << 30);
+    teach(LearningTest::ofMember);
+    assertThat(rows(db, LEARNT)).containsExactly("member|");
   }
 
   @Test

@@ -47,7 +47,7 @@ public enum Setting {
   JUDGE_REPLACE_AFTER_MILLIS("judge.replaceAfterMillis", 30_000),
   JUDGE_SPLIT_BYTES("judge.splitBytes", 32L << 30),
   JUDGE_THREADS("judge.threads"),
-  LEARN_CPU_PERCENT("learn.cpuPercent", 25),
+  LEARN_CPU_PERCENT("learn.cpuPercent", 10),
   LEARN_DISK_PERCENT("learn.diskPercent", 25),
   LEARN_IDLE_MILLIS("learn.idleMillis", 4 * 86_400_000),
   LEARN_LEAST_ROWS("learn.leastRows", 500_000),

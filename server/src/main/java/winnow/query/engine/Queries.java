@@ -190,7 +190,7 @@ public final class Queries implements QueryEngine {
         ledger,
         reads,
         workspace,
-        shared.views()::byTable,
+        shared.learning()::keptHere,
         () -> GroupKeepers.unplanned(ledger, shared.views().failures()));
     shared.learning().start(new TableSampler(host, shared));
     return new Queries(shared, exchanges, ledger, PlanCaches.bytesForPlans(host));

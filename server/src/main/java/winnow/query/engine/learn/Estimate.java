@@ -27,7 +27,7 @@ public record Estimate(
   private static final int ROW_NANOS = 40;
 
   /** To send, sort and merge a byte of a group, on all of its keepers. */
-  private static final int BYTE_NANOS = 15;
+  private static final int BYTE_NANOS = 45;
 
   /** A position, and about half of the rest once it is packed. */
   private static final int POSITION_BYTES = 6;

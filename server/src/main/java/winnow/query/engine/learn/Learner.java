@@ -44,9 +44,6 @@ final class Learner {
 
   private static final int ASKS = 3;
 
-  /** A shape that cannot be kept whole is kept for constants that are asked for so often. */
-  private static final int EQUAL_ASKS = 6;
-
   /** A busy shape shows in this time what varies, and its table how fast it grows. */
   private static final long GATHER_MILLIS = 400;
 
@@ -86,7 +83,6 @@ final class Learner {
   private final Review review;
   private final ViewSlicing slicing;
   private final Cache<Demand.Shape, Demand> demands;
-  private final Cache<KeptAggregate, Integer> equalAsks;
   private final Cache<Identity, Rest> rests;
 
   /** When each shape that is asked for often enough is to be considered. */
@@ -118,14 +114,13 @@ final class Learner {
     this.sampler = sampler;
     this.loop = loop;
     long idleMillis = host.settings().getLong(Setting.LEARN_IDLE_MILLIS);
-    rates = new TableRates(sampler::rowsOf);
+    rates = new TableRates(sampler::rowsOf, () -> ledger.state().order().numbered());
     review = new Review(projections, budget, rates, idleMillis);
     slicing = new ViewSlicing(ledger, sampler, rates);
     demands =
         this.<Demand.Shape>memory(shape -> 2 * Learning.weightOf(shape.rest()) + shape.weight())
             .expireAfterWrite(Duration.ofMillis(idleMillis))
             .build();
-    equalAsks = memory(Learning::weightOf).build();
     rests = this.<Identity>memory(identity -> 2 * Learning.weightOf(identity.rest())).build();
     surveyedMillis = host.nowMillis() - SURVEY_MILLIS;
   }
@@ -134,7 +129,7 @@ final class Learner {
     return Caffeine.newBuilder()
         .executor(Runnable::run)
         .ticker(() -> TimeUnit.MILLISECONDS.toNanos(host.nowMillis()))
-        .maximumWeight(HeapShare.LEARNING.of(host) / 3)
+        .maximumWeight(HeapShare.LEARNING.of(host) / 2)
         .weigher((key, _) -> Ints.saturatedCast(ENTRY_BYTES + weight.applyAsLong(key)));
   }
 
@@ -150,7 +145,6 @@ final class Learner {
           () -> {
             Demand more = Demand.of(counted, 1000 * host.wallMillis());
             Demand.Shape shape = more.shape();
-            equalAsks.asMap().merge(more.example(), counted.times(), Integer::sum);
             if (demands.asMap().merge(shape, more, Demand::plus).asks() >= ASKS
                 && due.size() < MOST_DUE
                 && due.putIfAbsent(shape, now + GATHER_MILLIS) == null) {
@@ -175,6 +169,7 @@ final class Learner {
     if (Restoration.running(state.catalog()) != null) {
       return;
     }
+    rates.tick(now);
     restForgotten(now);
     if (!isSurveying && now - surveyedMillis >= SURVEY_MILLIS) {
       survey(state);
@@ -217,11 +212,6 @@ final class Learner {
     rests.put(identity, new Rest(millis, now + millis, isTooDear));
   }
 
-  private @Nullable Rest restOf(Candidate candidate, long now) {
-    Rest rest = rests.getIfPresent(candidate.identity());
-    return rest != null && now < rest.untilMillis ? rest : null;
-  }
-
   private void consider(Demand demand, long now) {
     long table = demand.rest().table();
     List<Expr> earlierTerms = new ArrayList<>();
@@ -230,19 +220,10 @@ final class Learner {
         earlierTerms.addAll(entry.layout().shown().terms());
       }
     }
-    Candidate whole = demand.candidate(earlierTerms);
-    Rest rest = restOf(whole, now);
-    Integer equal = equalAsks.getIfPresent(demand.example());
-    if (rest == null) {
-      sample(whole, demand, now);
-    } else if (rest.isTooDear
-        && equal != null
-        && equal >= EQUAL_ASKS
-        && learntOf(table).size() < LearningBudget.MOST_PER_TABLE / 2) {
-      Candidate narrow = new Candidate(demand.example(), 0, demand.zone());
-      if (restOf(narrow, now) == null) {
-        sample(narrow, demand, now);
-      }
+    Candidate candidate = demand.candidate(earlierTerms);
+    Rest rest = rests.getIfPresent(candidate.identity());
+    if (rest == null || now >= rest.untilMillis) {
+      sample(candidate, demand, now);
     }
   }
 

@@ -41,6 +41,7 @@ public final class Learning {
   private final Ledger ledger;
   private final ViewLayouts projections;
   private final Loop loop;
+  private final DiskWatch disk;
   private final LearningBudget budget;
 
   private final Map<Asked, Integer> asked = new HashMap<>();
@@ -58,7 +59,8 @@ public final class Learning {
     this.ledger = ledger;
     this.projections = projections;
     loop = host.loop("learning");
-    budget = new LearningBudget(host);
+    disk = new DiskWatch(host, projections);
+    budget = new LearningBudget(host, disk);
     talliedMillis = host.nowMillis();
     servedMillis = talliedMillis;
   }
@@ -79,7 +81,6 @@ public final class Learning {
         (_, _) ->
             CompletableFuture.completedFuture(
                 new LearningMessages.Uses(learner == null ? Map.of() : learner.uses())));
-    DiskWatch disk = new DiskWatch(host, ledger);
     loop.every(
         TICK_MILLIS,
         () -> {
@@ -95,6 +96,11 @@ public final class Learning {
           tally();
           disk.tick();
         });
+  }
+
+  /** As {@link ViewLayouts#byTable}, of those that this node's disk has room for. */
+  public Map<Long, List<ViewLayouts.Entry>> keptHere() {
+    return disk.kept();
   }
 
   /** Whether it lacks this statement's aggregates. The arguments are those of {@link #note}. */

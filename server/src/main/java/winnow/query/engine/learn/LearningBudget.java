@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import winnow.base.host.DiskRoom;
 import winnow.base.host.Host;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
@@ -14,7 +13,7 @@ import winnow.cluster.ledger.ProjectionCommand;
 
 /**
  * What learnt projections may cost together. The leader takes its own disk and cores for those of
- * every node.
+ * every machine.
  */
 final class LearningBudget {
   static final int MOST_PER_TABLE = 32;
@@ -22,10 +21,13 @@ final class LearningBudget {
   static final int MOST_SLICES = 64;
   static final int COPIES = 3;
 
-  /** A slice is meant to have no more than this, and its keepers together to use half a core. */
+  /** A slice is meant to have no more than this, and its keepers together to use so many cores. */
   private static final long SLICE_BYTES = 1L << 30;
 
-  private static final double SLICE_CORES = 0.5;
+  private static final double SLICE_CORES = 1.5;
+
+  /** No projection is learnt that would take more than this part of the budget alone. */
+  private static final double MOST_CPU_OF_ONE = 1.0 / 3;
 
   /**
    * What one learnt projection takes.
@@ -39,13 +41,13 @@ final class LearningBudget {
   private final Host host;
   private final double diskShare;
   private final double cpuShare;
-  private final long keptBytes;
+  private final DiskWatch disk;
 
-  LearningBudget(Host host) {
+  LearningBudget(Host host, DiskWatch disk) {
     this.host = host;
     diskShare = (double) host.settings().getLong(Setting.LEARN_DISK_PERCENT) / 100;
     cpuShare = (double) host.settings().getLong(Setting.LEARN_CPU_PERCENT) / 100;
-    keptBytes = DiskRoom.keptFromQueries(host.disk(), host.settings());
+    this.disk = disk;
   }
 
   boolean isZero() {
@@ -64,23 +66,34 @@ final class LearningBudget {
         && all.stream().filter(one -> one.table == added.table).count() <= MOST_PER_TABLE
         && all.stream().filter(one -> one.role.equals(added.role)).count() <= MOST_PER_ROLE
         && bytesOfNode(all, cluster) < diskBytes(present, cluster)
-        && cpuUse(all, cluster) < 1;
+        && cpuUse(all, cluster) < 1
+        && cpuUse(List.of(added), cluster) < MOST_CPU_OF_ONE;
   }
 
-  /** As a part of the budget. */
+  /** As a part of the budget; 0 while the leader's own disk is too full to tell of others. */
   double diskUse(List<Cost> all, Cluster cluster) {
-    return bytesOfNode(all, cluster) / Math.max(1, diskBytes(all, cluster));
+    return disk.spareBytes() < 0
+        ? 0
+        : bytesOfNode(all, cluster) / Math.max(1, diskBytes(all, cluster));
   }
 
   /** As a part of the budget. */
   double cpuUse(List<Cost> all, Cluster cluster) {
     return all.stream().mapToDouble(Cost::cores).sum()
-        / (cpuShare * host.cores() * cluster.active().size());
+        / (cpuShare * host.cores() * machines(cluster));
+  }
+
+  /** Nodes at one address share its cores. */
+  private static long machines(Cluster cluster) {
+    return cluster.active().stream()
+        .map(member -> member.place().link())
+        .map(address -> address.substring(0, address.lastIndexOf(':') + 1))
+        .distinct()
+        .count();
   }
 
   private double diskBytes(List<Cost> present, Cluster cluster) {
-    return diskShare
-        * ((double) (DiskWatch.freeBytes(host) - keptBytes) + bytesOfNode(present, cluster));
+    return diskShare * ((double) disk.spareBytes() + bytesOfNode(present, cluster));
   }
 
   /** What the fullest node has: the first slices of one table, or an even part of everything. */

@@ -30,7 +30,10 @@ final class Review {
   private static final long FAILING_MILLIS = 300_000;
 
   /** Nothing is learnt beyond the budget, and nothing forgotten until it is used so many times. */
-  private static final double MOST_OF_BUDGET = 2;
+  private static final double MOST_OF_DISK = 2;
+
+  /** Readers cause steps, and would cost more if they scanned. */
+  private static final double MOST_OF_CPU = 4;
 
   /** One is made anew if it should have so many times its slices. */
   private static final int OUTGROWN = 4;
@@ -200,10 +203,10 @@ final class Review {
         costs.stream().filter(one -> !Double.isNaN(measuredCores(one.id()))).toList();
     if (!reasons.isEmpty() || costs.isEmpty()) {
       return reasons;
-    } else if (budget.diskUse(costs, state.cluster()) > MOST_OF_BUDGET) {
+    } else if (budget.diskUse(costs, state.cluster()) > MOST_OF_DISK) {
       Cost largest = Collections.max(costs, Comparator.comparingLong(Cost::bytes));
       reasons.put(largest.id(), "it takes too much disk");
-    } else if (budget.cpuUse(steady, state.cluster()) > MOST_OF_BUDGET) {
+    } else if (budget.cpuUse(steady, state.cluster()) > MOST_OF_CPU) {
       Cost dearest = Collections.max(steady, Comparator.comparingDouble(Cost::cores));
       reasons.put(dearest.id(), "it takes too much processor time");
     }

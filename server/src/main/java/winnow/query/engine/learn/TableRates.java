@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /** How fast some tables have grown over the last minutes, or since each was first asked about. */
@@ -17,23 +18,43 @@ final class TableRates {
   private final LongUnaryOperator rowsOf;
   private final Map<Long, ArrayDeque<Point>> points = new HashMap<>();
 
-  TableRates(LongUnaryOperator rowsOf) {
+  private final LongSupplier numbered;
+  private final ArrayDeque<Point> ofCluster = new ArrayDeque<>();
+
+  TableRates(LongUnaryOperator rowsOf, LongSupplier numbered) {
     this.rowsOf = rowsOf;
+    this.numbered = numbered;
   }
 
+  void tick(long now) {
+    rate(ofCluster, new Point(now, numbered.getAsLong()));
+  }
+
+  /** A table that was not watched for long may have had all of the cluster's rows. */
   double rowsPerSecond(long table, long now) {
     ArrayDeque<Point> past = points.computeIfAbsent(table, _ -> new ArrayDeque<>());
-    Point present = new Point(now, rowsOf.applyAsLong(table));
-    if (past.isEmpty() || now - past.getLast().millis >= POINT_MILLIS) {
+    long rows = rowsOf.applyAsLong(table);
+    double own = rate(past, new Point(now, rows));
+    if (past.size() > 1) {
+      return own;
+    }
+    double all = rate(ofCluster, new Point(now, numbered.getAsLong()));
+    return Math.max(own, Math.min(all, 1000.0 * (double) rows / (double) span(ofCluster, now)));
+  }
+
+  private static double rate(ArrayDeque<Point> past, Point present) {
+    if (past.isEmpty() || present.millis - past.getLast().millis >= POINT_MILLIS) {
       past.add(present);
     }
-    while (now - past.getFirst().millis > WINDOW_MILLIS) {
+    while (present.millis - past.getFirst().millis > WINDOW_MILLIS) {
       past.removeFirst();
     }
-    Point first = past.getFirst();
-    return 1000.0
-        * (double) Math.max(0, present.rows - first.rows)
-        / (double) Math.max(LEAST_MILLIS, now - first.millis);
+    long added = Math.max(0, present.rows - past.getFirst().rows);
+    return 1000.0 * (double) added / (double) span(past, present.millis);
+  }
+
+  private static long span(ArrayDeque<Point> past, long now) {
+    return Math.max(LEAST_MILLIS, now - past.getFirst().millis);
   }
 
   void retain(LongPredicate exists) {
