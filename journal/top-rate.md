@@ -60,6 +60,9 @@ A merge also reads its run back in steps, at four times its pace, where it did s
 
 Together they about pay for the keys' sums, and no more. A cold lone node on 4 busy cores took 30 million rows for 2.22 and 2.42 CPU-s a million, in turn with 2.24 and 2.10 for 0.7.0.
 
+On the idle machine's disk, with only the checkpoints and the filter changed, 4 million a second for 140 million rows was not held. It averaged 1.77 million, under a profiler and right after
+the disk's trial, and 0.7.0 averaged 2.04. The highest rate that is held was not measured again.
+
 ## What was not built
 
 **Parsing on more cores.** A wrong guess: it is there already. Of a statement's 50,000 rows, the connection's thread spends 3.7 ms on splitting and 2.5 on
