@@ -64,6 +64,26 @@ In the rush on an idle 32-core machine, one run each, all four shapes were learn
 |---|---|---|---|
 | 0.7.0 | Yes | 19, 16, 22 | 13.1 |
 | Learning, without the cache | No | 7,545, 21,905, 12,837 | 19.5 |
+| Learning all four, with the cache | No | 206, 107, 761 | 17.0 |
 
 Netting a day takes 0.35 CPU-seconds, and 30 readers a second ask for it. Making its projection reads every day, so it takes as long as many such reports, and the cache is what answers meanwhile.
 Only the results above 6 MB that were kept on disk are gone.
+
+## The budget was too wide
+
+With the cache, the three small projections were made in 9 to 20 s. The one by day, account and symbol took 45 s, 1.2 GB and about four cores, and slowed the feeds to 1.37 million rows a second.
+That is 2.5 µs a row, where the estimate said 0.64. The budget had also counted the machine's 32 cores once for each of its five nodes.
+Now the estimate is three times as high, nodes at one address count once, the budget is a tenth of the cores, and one projection may take a third of that.
+So on 32 cores that one is not learnt above about 600,000 rows a second, and the cache serves its report. A cluster of 600 cores can afford it.
+
+## A cold cluster
+
+Three nodes with 20 million rows in 10,000 segments, 300 readers and 15,000 rows a second, on four cores of a busy machine. One run each.
+
+| Start | Held | R1, R2, R3 and R5: p99 of the last quarter, ms |
+|---|---|---|
+| With nothing learnt | No | All about 45,000 |
+| Again, with the files evicted | Yes | 49, 96, 247, 57 |
+
+In the first, all four are learnt within 5 s, and the first is made only after 45. Each opens all segments on scan threads that get 0.6 cores, beside 0.9 for the compilers and the rest for the feeds.
+One scan for all of a table's new projections has not been tried.

@@ -26,7 +26,7 @@ final class Review {
   /** One that has been unused for so long gives way to one that is wanted now. */
   private static final long DISPENSABLE_MILLIS = 600_000;
 
-  /** So long may one fail for a reason that could pass, such as a lack of memory. */
+  /** So long may one fail for a reason that could pass, such as a lack of memory or disk. */
   private static final long FAILING_MILLIS = 300_000;
 
   /** Nothing is learnt beyond the budget, and nothing forgotten until it is used so many times. */
@@ -119,7 +119,7 @@ final class Review {
           Seen one = seen(id, now);
           List<ViewCopy> its = copies.getOrDefault(id, List.of());
           one.note(new ProjectionCopies(its, count), now);
-          if (its.isEmpty() || its.stream().anyMatch(copy -> BLAMELESS.contains(copy.error()))) {
+          if (its.stream().anyMatch(copy -> BLAMELESS.contains(copy.error()))) {
             one.soundMillis = now;
           }
         });
@@ -221,7 +221,9 @@ final class Review {
       return "this release cannot read it";
     } else if (one.copies.error().startsWith(DATA_EXCEPTIONS)
         || now - one.soundMillis > FAILING_MILLIS) {
-      return "it fails with " + one.copies.error();
+      return one.copies.error().isEmpty()
+          ? "no node keeps it"
+          : "it fails with " + one.copies.error();
     } else if (now - one.usedMillis > idleMillis) {
       return "it is not used";
     }
