@@ -171,8 +171,7 @@ public final class GroupServer {
                 keeper
                     .work()
                     .submit(
-                        KeeperWork.Sort.PAGE,
-                        bindings,
+                        KeeperWork.Sort.PAGE, bindings, slice.layout,
                         execution -> {
                           opened.increment();
                           long[] ranges = wanted.ranges(pinned.runs());
@@ -222,7 +221,7 @@ public final class GroupServer {
     }
     filled.increment();
     LongStep step = new LongStep(keeper, slice, state, KeeperWork.Sort.PAGE, reader);
-    return gaps.run(() -> step.gap(kept.watermark(), watermark, onKeys))
+    return gaps.run(slice, () -> step.gap(kept.watermark(), watermark, onKeys))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -302,8 +301,7 @@ public final class GroupServer {
         .work()
         .submit(
             KeeperWork.Sort.PAGE,
-            read.asked.page().bindings(),
-            execution -> new GroupMessages.Fetched(page(read, ranges, execution)))
+            read.asked.page().bindings(), read.layout, execution -> new GroupMessages.Fetched(page(read, ranges, execution)))
         .whenComplete((_, _) -> read.pinned.close());
   }
 

@@ -59,6 +59,11 @@ final class KeptSlice {
   /** Completes on the loop, when the shared steps that it takes part in have added their runs. */
   CompletableFuture<?> sharedSteps = CompletableFuture.completedFuture(true);
 
+  /** How many those are, and whether the last is still reading its rows. */
+  int sharedCount;
+
+  boolean isReading;
+
   /** Where the last of those ends. */
   long sharedEnd;
 

@@ -1,7 +1,5 @@
 package winnow.query.engine.kept;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +45,7 @@ final class Steps {
   /** The next step reads while those before it compute, so a costly slice holds up no other. */
   private static final int SHARED_AT_ONCE = 3;
 
+  private static final int SPREADS_PER_STEP = 8;
   private static final int BUILDS_AT_ONCE = 3;
   private static final int AWAITED_AT_ONCE = 8;
   private static final long SMALL_MERGE_GROUPS = 1 << 15;
@@ -60,8 +59,6 @@ final class Steps {
   private final Keeper keeper;
   private final Cuts cuts = new Cuts();
   private final Set<KeptSlice> live = new LinkedHashSet<>();
-  private final Set<Source> reading = new HashSet<>();
-  private final Multiset<Source> stepping = HashMultiset.create();
   private final Places builds;
   private final Places catchUps;
   private final Places awaited;
@@ -112,7 +109,7 @@ final class Steps {
     anyLive = !live.isEmpty();
     Map<Source, List<KeptSlice>> ready = new LinkedHashMap<>();
     for (KeptSlice slice : live) {
-      if (slice.stepsAlone
+      if (slice.stepsAlone || slice.isReading || slice.sharedCount == SHARED_AT_ONCE
           || slice.isResting()
           || !slice.isBehind(state)
           || (slice.isAdvancing() && slice.nextStart() == state.watermark())) {
@@ -127,14 +124,21 @@ final class Steps {
         var _ = stepAlone(slice);
       }
     }
-    ready.forEach(
-        (source, slices) -> {
-          if ((isEager || slices.stream().anyMatch(slice -> slice.awaited().length > 0))
-              && stepping.count(source) < SHARED_AT_ONCE
-              && reading.add(source)) {
-            stepTogether(source, slices, state);
-          }
-        });
+    ready.values().forEach(slices -> stepInGroups(slices, state, isEager));
+  }
+
+  /** Only those share a step that are about as far, so that none waits for another to catch up. */
+  private void stepInGroups(List<KeptSlice> ready, LedgerState state, boolean isEager) {
+    long near = LongStep.numbersHeld(keeper) / SPREADS_PER_STEP;
+    while (!ready.isEmpty()) {
+      long furthest = ready.stream().mapToLong(KeptSlice::nextStart).max().orElseThrow();
+      List<KeptSlice> group =
+          ready.stream().filter(slice -> furthest - slice.nextStart() <= near).toList();
+      ready.removeAll(group);
+      if (isEager || group.stream().anyMatch(slice -> slice.awaited().length > 0)) {
+        stepTogether(group, state);
+      }
+    }
   }
 
   private boolean maySharedStep(KeptSlice slice, LedgerState state, long wanted) {
@@ -171,10 +175,9 @@ final class Steps {
         .toArray();
   }
 
-  private void stepTogether(Source source, List<KeptSlice> ready, LedgerState state) {
-    long from = ready.stream().mapToLong(KeptSlice::nextStart).min().orElseThrow();
+  private void stepTogether(List<KeptSlice> slices, LedgerState state) {
+    long from = slices.stream().mapToLong(KeptSlice::nextStart).min().orElseThrow();
     long to = Math.min(state.watermark(), from + LongStep.numbersHeld(keeper));
-    List<KeptSlice> slices = ready.stream().filter(slice -> slice.nextStart() < to).toList();
     LongStream.Builder ends = LongStream.builder().add(to);
     for (KeptSlice slice : slices) {
       ends.add(slice.nextStart());
@@ -187,14 +190,13 @@ final class Steps {
     sharedSteps.increment();
     CompletableFuture<?> read =
         CompletableFuture.completedFuture(step).thenCompose(SharedStep::read);
-    stepping.add(source);
     for (int at = 0; at < slices.size(); at++) {
       takePart(slices.get(at), plans.get(at), step, read, to);
     }
     var _ =
         read.whenCompleteAsync(
             (_, _) -> {
-              reading.remove(source);
+              slices.forEach(slice -> slice.isReading = false);
               advance(false);
             },
             keeper.loop());
@@ -202,11 +204,7 @@ final class Steps {
         CompletableFuture.allOf(
                 slices.stream().map(slice -> slice.sharedSteps).toArray(CompletableFuture[]::new))
             .whenComplete(
-                (_, _) -> {
-                  step.close();
-                  stepping.remove(source);
-                  advance(false);
-                });
+                (_, _) -> step.close());
   }
 
   private void takePart(
@@ -223,16 +221,20 @@ final class Steps {
                         slice,
                         execution -> step.runsOf(slice, plan, from, execution)));
     slice.sharedEnd = to;
+    slice.sharedCount++;
+    slice.isReading = true;
     slice.sharedSteps =
         slice
             .sharedSteps
             .handle((_, _) -> true)
             .thenCompose(_ -> made)
             .whenCompleteAsync((runs, failure) -> add(slice, runs, failure), keeper.loop());
+    var _ = slice.sharedSteps.whenComplete((_, _) -> advance(false));
   }
 
   /** A slice that fails is left to a long step, which tells why. */
   private void add(KeptSlice slice, List<GroupRun> runs, @Nullable Throwable failure) {
+    slice.sharedCount--;
     if (failure == null && runs.getFirst().span().from() == slice.stack.end()) {
       runs.forEach(run -> slice.stack.add(run, keeper.nowMillis()));
     } else if (failure == null) {
