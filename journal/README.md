@@ -89,6 +89,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Nodes share their caches of reports](shared-cache.md)
 - [Materialized views are runs of groups on two keepers](materialized-views.md)
 - [Projections are learnt from the shapes of queries](projections.md)
+- [How keepers keep projections up to date](projection-steps.md)
 - [A query finds a projection by what it computes, and races its keepers](projection-reads.md)
 - [A projection's runs are ordered by day, merged eight at a time, and searched by bounds](projection-runs.md)
 - [One rule for readers](scheduler.md)

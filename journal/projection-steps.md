@@ -70,7 +70,27 @@ One node on 4 busy cores, under a profiler, 300,000 rows a second, the benchmark
 At first each step waited for the one before. One projection's share of a step runs on one thread, so netting would have held up every other report, and set a ceiling near 2 million rows a second.
 Now the next step reads while up to two earlier ones compute, and runs are added in order.
 
-@BOX@
+### The rush missed its targets
+
+An idle 32-core machine, 5 nodes with their folders in memory, 1.5 million rows a second and 3,000 active readers for 38 s from a cold start. All four projections were learnt, netting's too.
+About 20 s into the rush the first keeper was paused for 5 s, or killed. The two columns differ in both respects, so the last row compares them only roughly. Each has three runs, and every checked answer was right.
+
+| | One step at a time, keeper paused | Up to three, keeper killed |
+|---|---|---|
+| Steps, merges and copies before the fault, CPU µs a row | 2.1, 3.4, 3.5 | 1.6, 4.2, 3.2 |
+| The slowest of one session's R5s in the 6 s around the fault | 0.9, 3.0, 2.0 s | 1.5, 1.7, 0.5 s |
+| R5's median over the whole run | 3.0, 3.4, 1.8 s | 2.4, 0.8, 0.15 s |
+
+The aims were 2 µs a row, steps of 10 ms, and no report over 2 s at a fault. In five of the six runs R5 took seconds before any fault. The first keeper made only one to four shared steps a second there.
+Its threads spent up to four cores on netting's steps and as many on its top groups. The code showed two ways for R5 to wait behind that:
+
+- Threads were given out in the order of arrival. Now the projection with the fewest goes next, and one with none gets a thread at once.
+- A shared step began where its hindmost slice ended, so one that lagged held up all. Now only slices within about 65,000 numbers of each other share a step, and each has its own limit of three.
+
+These two changes have not been timed in the rush.
+
+What is left to do: spread a table's first keepers over its three, since one node now does all steps and all reads; intern a step's text keys once for all projections;
+and make a table's new projections by one scan, since each opens every segment.
 
 ## Making a slice
 
@@ -114,6 +134,7 @@ Copying everything had a flaw, found by reading: new runs waited behind the copy
 
 From seed 3,000,000 on, the simulator keeps five projections of a table that is amended and expires: sliced and not, of winners and of `latest`, two of which fail on rare rows.
 Readers ask any keeper, at the newest watermark or an earlier one, and each answer is compared with a scan. Besides the usual faults, any keeper is paused, killed, or has its files damaged or deleted.
-@SIM@
+About 300 seeds have passed, with some 150 answers compared in each. No run there is large enough to be copied in several pieces, which `MaterializedClusterTest` does on real processes.
+That expiry spares the older runs of winners is checked only for its answers, and not for its cost.
 
 It missed one wrong answer, which a tester found before any release. A reader's gap was tested against the reader's condition in the projection's time zone, and the simulator's readers have no conditions.

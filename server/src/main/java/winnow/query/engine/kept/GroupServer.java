@@ -171,7 +171,9 @@ public final class GroupServer {
                 keeper
                     .work()
                     .submit(
-                        KeeperWork.Sort.PAGE, bindings, slice.layout,
+                        KeeperWork.Sort.PAGE,
+                        bindings,
+                        slice.layout,
                         execution -> {
                           opened.increment();
                           long[] ranges = wanted.ranges(pinned.runs());
@@ -301,7 +303,9 @@ public final class GroupServer {
         .work()
         .submit(
             KeeperWork.Sort.PAGE,
-            read.asked.page().bindings(), read.layout, execution -> new GroupMessages.Fetched(page(read, ranges, execution)))
+            read.asked.page().bindings(),
+            read.layout,
+            execution -> new GroupMessages.Fetched(page(read, ranges, execution)))
         .whenComplete((_, _) -> read.pinned.close());
   }
 

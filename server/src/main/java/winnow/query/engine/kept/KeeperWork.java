@@ -63,10 +63,12 @@ final class KeeperWork {
   }
 
   /** Whatever the work has reserved in its execution is freed when it returns. */
-  <T> CompletableFuture<T> submit(Sort sort, Bindings bindings, KeptLayout owner, Function<Execution, T> work) {
+  <T> CompletableFuture<T> submit(
+      Sort sort, Bindings bindings, KeptLayout owner, Function<Execution, T> work) {
     WorkKind kind = new WorkKind(Priority.of(bindings.settings()), sort.name().hashCode());
     return Objects.requireNonNull(threads.get(sort))
-        .run(owner,
+        .run(
+            owner,
             () -> {
               try (Execution execution = workspace.open(bindings);
                   QueryTask task = new QueryTask(execution.scratch(), kind, _ -> sort.takesTurns)) {
@@ -80,7 +82,8 @@ final class KeeperWork {
       Sort sort, Bindings bindings, KeptSlice slice, Function<Execution, T> work) {
     return submit(
         sort,
-        bindings, slice.layout,
+        bindings,
+        slice.layout,
         execution -> {
           long startMicros = host.cpuMicros();
           try {

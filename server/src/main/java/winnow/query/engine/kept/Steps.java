@@ -3,7 +3,6 @@ package winnow.query.engine.kept;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -109,7 +108,9 @@ final class Steps {
     anyLive = !live.isEmpty();
     Map<Source, List<KeptSlice>> ready = new LinkedHashMap<>();
     for (KeptSlice slice : live) {
-      if (slice.stepsAlone || slice.isReading || slice.sharedCount == SHARED_AT_ONCE
+      if (slice.stepsAlone
+          || slice.isReading
+          || slice.sharedCount == SHARED_AT_ONCE
           || slice.isResting()
           || !slice.isBehind(state)
           || (slice.isAdvancing() && slice.nextStart() == state.watermark())) {
@@ -203,8 +204,7 @@ final class Steps {
     var _ =
         CompletableFuture.allOf(
                 slices.stream().map(slice -> slice.sharedSteps).toArray(CompletableFuture[]::new))
-            .whenComplete(
-                (_, _) -> step.close());
+            .whenComplete((_, _) -> step.close());
   }
 
   private void takePart(
