@@ -62,7 +62,7 @@ final class GroupKeeping {
 
   private final Keeper keeper;
   private final Supplier<Map<Long, List<ViewLayouts.Entry>>> projections;
-  private final Steps steps;
+  private final KeeperSteps steps;
   private final Map<String, KeptSlice> kept = new TreeMap<>();
   private final Set<KeptSlice> copying = new HashSet<>();
 
@@ -78,7 +78,7 @@ final class GroupKeeping {
   private Set<String> found;
 
   GroupKeeping(
-      Keeper keeper, Supplier<Map<Long, List<ViewLayouts.Entry>>> projections, Steps steps) {
+      Keeper keeper, Supplier<Map<Long, List<ViewLayouts.Entry>>> projections, KeeperSteps steps) {
     this.keeper = keeper;
     this.projections = projections;
     this.steps = steps;

@@ -61,7 +61,7 @@ public final class GroupServer {
   private record Used(OpenRead read, long millis) {}
 
   private final Keeper keeper;
-  private final Steps steps;
+  private final KeeperSteps steps;
   private final GroupKeeping keeping;
   private final Places gaps;
   private final Counter opened;
@@ -74,7 +74,7 @@ public final class GroupServer {
 
   private GroupServer(Keeper keeper, Supplier<Map<Long, List<ViewLayouts.Entry>>> projections) {
     this.keeper = keeper;
-    steps = new Steps(keeper);
+    steps = new KeeperSteps(keeper);
     keeping = new GroupKeeping(keeper, projections, steps);
     gaps = new Places(GAPS_AT_ONCE, _ -> keeper.loop());
     opened = keeper.host().meters().counter("winnow.query.groups.reads");

@@ -32,7 +32,7 @@ final class RunCopy {
   private static final int LARGE_RUNS_PER_RUN = 16;
 
   private final Keeper keeper;
-  private final Steps steps;
+  private final KeeperSteps steps;
   private final KeptSlice slice;
   private final int giver;
   private final Scratch scratch;
@@ -43,7 +43,7 @@ final class RunCopy {
   private @Nullable RowSpool rows;
   private long position;
 
-  private RunCopy(Keeper keeper, Steps steps, KeptSlice slice, int giver) {
+  private RunCopy(Keeper keeper, KeeperSteps steps, KeptSlice slice, int giver) {
     this.steps = steps;
     this.keeper = keeper;
     this.slice = slice;
@@ -56,7 +56,8 @@ final class RunCopy {
    *
    * @return whether the giver has the slice, and can go on with it
    */
-  static CompletableFuture<Boolean> from(int giver, Keeper keeper, Steps steps, KeptSlice slice) {
+  static CompletableFuture<Boolean> from(
+      int giver, Keeper keeper, KeeperSteps steps, KeptSlice slice) {
     RunCopy copy = new RunCopy(keeper, steps, slice, giver);
     return copy.ask()
         .exceptionally(_ -> false)

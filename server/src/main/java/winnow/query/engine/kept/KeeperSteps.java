@@ -25,7 +25,7 @@ import winnow.query.schedule.Priority;
  * {@link SharedStep} as soon as a reader waits. One that is too far behind for that, or that nobody
  * reads, takes a {@link LongStep} of its own. For the keeper's loop.
  */
-final class Steps {
+final class KeeperSteps {
   /** What is being read also steps unasked after so much, so that a reader finds little missing. */
   private static final long EAGER_NUMBERS = 1 << 15;
 
@@ -70,7 +70,7 @@ final class Steps {
   private long eagerWatermark;
   private long eagerMillis;
 
-  Steps(Keeper keeper) {
+  KeeperSteps(Keeper keeper) {
     this.keeper = keeper;
     builds = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
     catchUps = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
