@@ -370,9 +370,22 @@ class ArchiveTest {
     return node.disk().names().stream().filter(name -> name.startsWith("volumes/")).toList();
   }
 
+  /** A list is written before the entry that names it. */
+  private static boolean isAddingVolume(Rig rig) {
+    long table = rig.table.id();
+    String next =
+        "volumes/%d-%d-".formatted(table, rig.state().extents().archiveOf(table).nextNumber());
+    return rig.world.nodes().stream()
+        .flatMap(node -> volumeFiles(node).stream())
+        .anyMatch(name -> name.startsWith(next));
+  }
+
   /** Each volume is on the holders of its lot, and nowhere else. */
   private static void settle(Rig rig) {
     rig.settleAndCheck();
+    for (int tries = 0; tries < 10 && isAddingVolume(rig); tries++) {
+      rig.settleAndCheck();
+    }
     Archive archive = rig.state().extents().archiveOf(rig.table.id());
     for (SimNode node : rig.world.nodes()) {
       long kept =
