@@ -187,11 +187,13 @@ public final class Outlet {
     hold();
     writeRest();
     ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+    // An empty write passes even before the handshake.
+    boolean settles = tls != null && bytes.isReadable();
     return entry
         .writeAndFlush(bytes, sent)
         .addListener(
             _ -> {
-              if (tls != null && sent.isSuccess()) {
+              if (settles && sent.isSuccess()) {
                 settledTls = tls;
               }
               letGo();

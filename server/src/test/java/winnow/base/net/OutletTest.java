@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -53,6 +54,14 @@ class OutletTest {
 
   @BeforeEach
   void connect() throws Exception {
+    open();
+    ChannelFuture first = outlet.send(frame(0, 0, 1));
+    read();
+    first.sync();
+    channel.eventLoop().submit(() -> {}).sync();
+  }
+
+  private void open() throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       channel =
           new Bootstrap()
@@ -70,14 +79,10 @@ class OutletTest {
     }
     in = new DataInputStream(peer.getInputStream());
     outlet = new Outlet(channel);
-    ChannelFuture first = outlet.send(frame(0, 0, 1));
-    read();
-    first.sync();
-    channel.eventLoop().submit(() -> {}).sync();
   }
 
   private void startTls() throws Exception {
-    Secrets secrets = new Secrets(folder.resolve("secrets"));
+    Secrets secrets = new Secrets(folder.resolve("secrets-" + peer.getPort()));
     secrets.create();
     SslContext own = secrets.issue(List.of("localhost")).forAcceptingClients();
     SslHandler handler = own.newHandler(channel.alloc());
@@ -101,6 +106,16 @@ class OutletTest {
     assertThat(Thread.interrupted()).isTrue();
     assertThat(read()).containsExactly(1, 7);
     free.complete(true);
+  }
+
+  @Test
+  void anEmptyWriteDoesNotPassForTheEndOfAHandshake() throws Exception {
+    peer.close();
+    open();
+    outlet.send(Unpooled.EMPTY_BUFFER).sync();
+    channel.eventLoop().submit(() -> {}).sync();
+    outlet.send(frame(1, 7, 100));
+    assertThat(read()).containsExactly(1, 7);
   }
 
   @Test
