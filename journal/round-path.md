@@ -65,6 +65,8 @@ Here it took longer than either pace, which is why the pace shows nothing. The o
 
 On 4 cores of a busy machine, three nodes took the quiet day at a p50 of 9.0 ms after 25 s, 4.2 after 50 s and 3.7 after 80, in one run. So much of what is left is warming up.
 
+In the simulator, 120 nodes with slow cores stood still for 0.8 s, against 0.7 on 0.7.0. Twelve overloaded nodes took 0.57 to 3.1 s at the median over five runs, against 0.63 to 2.5 over four.
+
 These were not timed by themselves, and are in both columns:
 
 - The sequencer, the ledger and the shards' director run on the threads that feed them. Their own threads now take 0.1 cores, where `order` and `ledger` alone had 0.47. Their work has moved, and `control` has 0.6 in place of 0.49.
@@ -79,7 +81,9 @@ That is some 4 ms of CPU for each entry, going by the leader's messages. It has 
 - **Short scheduler slices** (`sched_setattr`, 0.3 ms) for the threads on this way, so that they would not queue behind compilers and scans. With full cores, phases of 8 s without and with them gave a p50 of 31, 19, 14, 13 and 11 ms. That is warming up, and nothing else.
 - A first run of four clusters gave nothing, because their ports were 1,000 apart, as a node's link port is from its SQL port.
 - A first version drew one random number at each node's start, and judged small batches on one thread in large clusters too. Two of the simulator's tests of 40 nodes then failed,
-  one with a standstill of 5.7 s while four nodes of a group were paused. With large clusters left exactly as they were, both pass. Which of the two it was is not known. If it was the draw, other seeds have that standstill too.
+  one with a standstill of 5.7 s while four nodes of a group were paused. With large clusters left exactly as they were, both pass, but one only by luck.
+  On 0.7.0 itself, 13 of the first 14 seeds of that scene stand still for 3.8 to 9.5 s, and the test has the other. The round awaits the ranges whose fifth copy is left alone.
+  The cause was not found, and it is now a [known issue](../docs/known-issues.md). Look first at that copy's calls through paused corners, in `Chaser` and `SecondJudging`. The other test was not tried with more seeds.
 
 ## With other features
 

@@ -50,7 +50,7 @@ class SmallStatementsTest {
   @Test
   void aTrickleFromManyFeedsSharesRounds() {
     DoubleSummaryStatistics millis = new DoubleSummaryStatistics();
-    for (long seed = 1; seed <= 10; seed++) {
+    for (long seed = 1; seed <= 40; seed++) {
       world = world(seed, Map.of());
       writers.clear();
       table = null;
@@ -58,7 +58,7 @@ class SmallStatementsTest {
       long rounds = measure(paused);
 
       assertThat(paused.count / SECONDS).isGreaterThan(800);
-      assertThat(rounds).isLessThan(paused.count / SECONDS / 3);
+      assertThat(rounds).isLessThan(300);
       millis.accept(paused.meanMillis());
     }
     assertThat(millis.getAverage()).isLessThan(15);
@@ -81,7 +81,7 @@ class SmallStatementsTest {
     world.consensus().observe((_, _) -> entries[0]++);
     long rounds = measure(batches);
     assertThat(entries[0] / (3 + SECONDS)).isLessThan(rounds * 11 / 10);
-    assertThat(rounds).isLessThan(batches.count / SECONDS / 5);
+    assertThat(rounds).isLessThan(300);
     assertThat(batches.meanMillis()).isLessThan(36);
   }
 

@@ -1,5 +1,6 @@
 package winnow.sim;
 
+import winnow.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -75,7 +76,21 @@ class LargeClusterTest {
   /** A large cluster's leader takes up to 8 s to mark a silent node down. */
   @Test
   void fourPausedNodesLeaveAcknowledgedRowsReadableInTime() {
-    ScaleRun run = new ScaleRun(1, 40, Map.of());
+    ScaleRun run = withFourOfAGroupPaused(1);
+    assertThat(run.toReadable.getMaxValue()).as("the wait until readable").isLessThan(5_000);
+    assertThat(run.standstillMillis).isLessThan(2_000);
+  }
+
+  @Test
+  void fourPausedNodesOfOneGroupHoldTheWatermarkOnlyBriefly() {
+    ScaleRun run = withFourOfAGroupPaused(3);
+    KnownBug.shows(
+        "the standstill",
+        () -> assertThat(run.standstillMillis).as("the standstill").isLessThan(2_000));
+  }
+
+  private static ScaleRun withFourOfAGroupPaused(long seed) {
+    ScaleRun run = new ScaleRun(seed, 40, Map.of());
     run.world.consensus().setSilenceMillis(7_500);
     run.warmUp();
     List<Integer> paused = run.state().cluster().seats().groups().getLast().subList(0, 4);
@@ -83,8 +98,7 @@ class LargeClusterTest {
         .filter(node -> paused.contains(node.id()))
         .forEach(node -> node.pause(15_000));
     run.world.runFor(10_000);
-    assertThat(run.toReadable.getMaxValue()).as("the wait until readable").isLessThan(5_000);
-    assertThat(run.standstillMillis).isLessThan(2_000);
+    return run;
   }
 
   /** They are of four rows and four columns, so most senders meet one. */
