@@ -65,7 +65,7 @@ Here it took longer than either pace, which is why the pace shows nothing. The o
 
 On 4 cores of a busy machine, three nodes took the quiet day at a p50 of 9.0 ms after 25 s, 4.2 after 50 s and 3.7 after 80, in one run. So much of what is left is warming up.
 
-In the simulator, 120 nodes with slow cores stood still for 0.8 s, against 0.7 on 0.7.0. Twelve overloaded nodes took 0.57 to 3.1 s at the median over five runs, against 0.63 to 2.5 over four.
+In the simulator, 120 nodes with slow cores stood still for 0.8 s, against 0.7 on 0.7.0. Twelve nodes with cores 12 times too slow took 2.7, 3.1 and 2.4 s at the median, against 2.1 and 2.5. At 5 times they took 0.65 and 0.57, against 0.87 and 0.63.
 
 These were not timed by themselves, and are in both columns:
 
@@ -79,6 +79,7 @@ That is some 4 ms of CPU for each entry, going by the leader's messages. It has 
 ## What failed
 
 - **Short scheduler slices** (`sched_setattr`, 0.3 ms) for the threads on this way, so that they would not queue behind compilers and scans. With full cores, phases of 8 s without and with them gave a p50 of 31, 19, 14, 13 and 11 ms. That is warming up, and nothing else.
+- One missed preview at first stopped them for 250 ms. In the simulator a chance delay on three nodes then cost 120 entries of the slower kind. It now takes two in a row.
 - A first run of four clusters gave nothing, because their ports were 1,000 apart, as a node's link port is from its SQL port.
 - A first version drew one random number at each node's start, and judged small batches on one thread in large clusters too. Two of the simulator's tests of 40 nodes then failed,
   one with a standstill of 5.7 s while four nodes of a group were paused. With large clusters left exactly as they were, both pass, but one only by luck.

@@ -1,12 +1,12 @@
 package winnow.sim;
 
-import winnow.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.cluster.ledger.Seats;

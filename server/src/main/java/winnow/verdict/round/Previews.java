@@ -29,7 +29,7 @@ final class Previews {
 
   private static final long PATIENCE_MILLIS = 50;
 
-  /** Shards that were too slow for one preview are not given another for this long. */
+  /** Shards that were too slow for two previews in a row are not given another for this long. */
   private static final long REST_MILLIS = 250;
 
   /** A preview that has been sent. The tally takes a lone answer only from a range's only copy. */
@@ -46,6 +46,7 @@ final class Previews {
   private final Counter missed;
   private final Map<Start, Preview.Keys> offered = new HashMap<>();
   private long offeredBytes;
+  private boolean lastMissed;
   private long restUntilMillis = Long.MIN_VALUE;
   private @Nullable Asked asked;
 
@@ -159,7 +160,8 @@ final class Previews {
     asked = null;
     if (!answered) {
       missed.increment();
-      restUntilMillis = host.nowMillis() + REST_MILLIS;
+      restUntilMillis = lastMissed ? host.nowMillis() + REST_MILLIS : restUntilMillis;
     }
+    lastMissed = !answered;
   }
 }
