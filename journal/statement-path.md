@@ -57,6 +57,31 @@ A light writer alone saved 140 sleeps, which is within the noise. It pays once t
 The beat is off at this rate, so the fourth row shows only that nothing was lost. I had expected it to be the larger part of the quiet day's 16 ms. It could not be:
 three statements in four there have at most 10 rows, and each of those took the held ones along. In the simulator, with batches of 50 rows, ending the beat raised the entries from under 100 a second to 405, until the leader batched by itself.
 
+## All together
+
+Commits bb86c112 and 1e929280, which also has the one entry for a round, in turn on an idle 32-core machine. The four loads ran side by side, each on five cold nodes and 8 cores, and shared one disk.
+The host was busy during the first pair. Every answer that was checked was right.
+
+```sh
+./winnow bench --keys venue --rows 400M --linger 200 --batch 1000 --rate 15k --readers 0 --poll 250 --seconds 60  # a quiet day
+./winnow bench --keys venue --rows 400M --linger 200 --batch 200 --rate 100k --feeds 48 --seconds 35              # awaited batches
+./winnow bench --keys venue --rows 400M --linger 200 --batch 1000 --rate 300k --seconds 35                        # a burst
+./winnow bench lookups --rows 1M --connections 64 --seconds 15
+```
+
+| | Aim | 0.7.0 | Now |
+|---|---|---|---|
+| The quiet day's last quarter: p50, ms | 5 | 25.6, 18.3, 19.3 | 10.4, 5.7, 8.2 |
+| Its p99 | 20 | 52, 41, 42 | 30, 20, 24 |
+| Cores, over the whole run | 2.3 | 4.9, 5.1, 5.2 | 4.8, 4.7, 4.9 |
+| Awaited batches, thousand rows/s | 100 | 50, 60, 58 | 67, 75, 72 |
+| The burst | 300 | 194, 214, 209 | 210, 229, 217 |
+| Look-ups, thousand a second | | 6.2, 8.2, 8.1 | 7.8, 9.7, 9.1 |
+
+**No aim was met, and the CPU hardly fell.** My guess that fewer wake-ups would halve it was wrong. Quicker answers mean more appends and rounds, and the leader received more messages than before.
+The nodes are also still cold: their compilers worked for 9 to 12 s of the quiet day's last 15. One run of 200 s, on four cores of a busy machine, took 6.6 ms against 17.3, on about 2.2 cores for both.
+The next steps are fewer appends and rounds for each statement, which costs time, and code that is compiled before the load comes.
+
 ## What was not built
 
 | Idea | Why not |
