@@ -76,6 +76,9 @@ That is 2.5 µs a row, where the estimate said 0.64. The budget had also counted
 Now the estimate is three times as high, nodes at one address count once, the budget is a tenth of the cores, and one projection may take a third of that.
 So on 32 cores that one is not learnt above about 600,000 rows a second, and the cache serves its report. A cluster of 600 cores can afford it.
 
+One more rush, with that budget, was not held either: 1.33 million rows a second at 14.6 CPU-s per M rows, and medians of 88, 59 and 88 ms. The totals and the accounts were made within 10 s.
+That run shows little, since its host took away 524 CPU-seconds, against 30 in the run of 0.7.0, and R3 was four times as slow though the cache answered it. No run has compared learning on and off in one build.
+
 ## A cold cluster
 
 Three nodes with 20 million rows in 10,000 segments, 300 readers and 15,000 rows a second, on four cores of a busy machine. One run each.
