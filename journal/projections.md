@@ -90,3 +90,46 @@ Three nodes with 20 million rows in 10,000 segments, 300 readers and 15,000 rows
 
 In the first, all four are learnt within 5 s, and the first is made only after 45. Each opens all segments on scan threads that get 0.6 cores, beside 0.9 for the compilers and the rest for the feeds.
 One scan for all of a table's new projections has not been tried.
+
+## Learning is off by default
+
+It makes the second cold start hold, but no rush has held with it. It should be on once one does.
+
+`--set learn.diskPercent=25` on all nodes turns it on. It then works as follows.
+
+An aggregate's **shape** is what is left when its comparisons with constants are taken out, be they parameters or literals. Once a shape has been asked for three times, on any nodes,
+it is learnt within about a second, and made in the background. No query waits for that.
+
+- What varied becomes a key, and what never did stays a condition, unless it is a date or a period. A value that is looked up by `=` or `IN` leads.
+- A range of time becomes the coarsest bucket that fits its ends: a month, a day that starts at any time, an hour or a minute.
+
+```sql
+SELECT symbol, sum(quantity) FROM trades WHERE account = $1 AND at >= $2 AND at < $3 AND venue <> 'TEST' GROUP BY symbol;
+-- is kept as
+SELECT account, at::date, symbol, sum(quantity) FROM trades WHERE venue <> 'TEST' GROUP BY 1, 2, 3;
+```
+
+| It is not learnt if | It is forgotten when |
+|---|---|
+| The scan reads few rows, follows `_seq`, or looks up keys | It has not been used for four days in which the cluster ran |
+| Another projection gives its groups cheaply | Its table is dropped |
+| Nearly each row would be a group, as for `price > $1` | It fails on a row, as by a division by zero, or for five minutes no keeper can keep it |
+| It would pass the budget, judged by a sample of the table | All together take twice the budget of disk, or four times that of cores. The dearest goes. |
+| Its table has 32, its role has taught 128, or the cluster has 256 | Another needs its room, and it has not been used for ten minutes |
+| It was lately forgotten: ten minutes ago, and twice that each further time | |
+
+A keeper whose disk has no room for [spills](../docs/storage.md#full-disks) gives up its own copies, before it refuses any row, and takes them back when it has room.
+What is learnt survives a restart, but is in no backup. The leader's log says what it learns and forgets, and why.
+
+| `--set` | Default | Meaning |
+|---|---|---|
+| `learn.diskPercent` | 0 | The part of a node's free disk that learnt projections may take. 0 forgets all, and learns none. |
+| `learn.cpuPercent` | 10 | The part of the cluster's cores that keeping them up with the feeds may take, and a third of that for any one. 0 likewise. |
+| `learn.leastRows` | 500,000 | A scan of fewer rows is left alone. Each extent counts as 4,096 more. |
+| `learn.idleMillis` | 4 days | How long an unused one stays. The time starts again with each new leader. |
+| `projection.runRows` | 4,194,304 | The fewest rows of which a keeper makes one run when it catches up. The sizes of its other work follow from this. |
+
+Give all nodes the same values. The leader of the ledger applies them, and takes its own disk and cores for those of every machine.
+
+Each node tells the leader of a few of the aggregates that it is asked for, several times a second. The leader adds them up by shape, and reads about 130,000 rows to estimate a projection's size and cost.
+It checks both against what the keepers report. A learnt projection that outgrows its slices is made anew beside the old one.

@@ -41,7 +41,8 @@ class HistoriesTest {
     "extent.rows=" + RandomHistory.EXTENT_ROWS,
     "expiry.graceMillis=100",
     "query.fewGroups=8",
-    "learn.leastRows=1"
+    "learn.leastRows=1",
+    "learn.diskPercent=25"
   };
   private static final Pattern TABLE = Pattern.compile("(\\w+)\\.deals");
 

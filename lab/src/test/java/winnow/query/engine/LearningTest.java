@@ -47,7 +47,8 @@ class LearningTest {
   private Connection plain;
 
   private void start(String... settings) throws Exception {
-    Map<String, String> values = new HashMap<>(Map.of("learn.leastRows", "10000"));
+    Map<String, String> values =
+        new HashMap<>(Map.of("learn.leastRows", "10000", "learn.diskPercent", "25"));
     Stream.of(settings).map(one -> one.split("=")).forEach(one -> values.put(one[0], one[1]));
     node = EmbeddedNode.startWithFreeBytes(dir, freeBytes::get, values);
     db = node.connect(0);

@@ -48,7 +48,12 @@ public enum Setting {
   JUDGE_SPLIT_BYTES("judge.splitBytes", 32L << 30),
   JUDGE_THREADS("judge.threads"),
   LEARN_CPU_PERCENT("learn.cpuPercent", 10),
-  LEARN_DISK_PERCENT("learn.diskPercent", 25),
+  /**
+   * With 25, repeated reports get projections, and are then fast on a long history and right after
+   * a restart. It is 0, which learns nothing, since making them slows a cluster that is near its
+   * limit. Turn it on where reports scan thousands of segments. See journal/projections.md.
+   */
+  LEARN_DISK_PERCENT("learn.diskPercent", 0),
   LEARN_IDLE_MILLIS("learn.idleMillis", 4 * 86_400_000),
   LEARN_LEAST_ROWS("learn.leastRows", 500_000),
   LEDGER_ACCEPT_DAMAGE("ledger.accept_damage", 0),
