@@ -159,4 +159,5 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The benchmarks of 0.4.0](benchmarks-0.4.md)
 - [The benchmarks of 0.6.0](benchmarks-0.6.md)
 - [What the fixes of 0.7.0 cost](benchmarks-0.7.md)
+- [0.8.0 in progress, beside 0.7.0](benchmarks-0.8.md)
 - [What the fixes of 0.5.0 cost the main job](cost-of-the-fixes.md)
