@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>winnow</groupId>
   <artifactId>winnow</artifactId>
-  <version>0.8.0-SNAPSHOT</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
 
   <modules>

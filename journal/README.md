@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and why one won. An entry tells how things
-stood when it was written; [the manual](../README.md#pages) tells how they stand now.
+stood when it was written; [the manual](../docs/README.md) tells how they stand now.
 
 [bugs/](bugs) has one file for each bug, named for its symptom, with its cause and what was done about it. [Its index](bugs/README.md) gives the state of each bug since 0.6.0. [Caveats](caveats.md) says which of the manual's warnings were bugs.
 
@@ -12,15 +12,24 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The relay tree, and what the leader pays as N grows](relay-tree.md)
 - [Voters with old or damaged disks](old-disks.md)
 - [No timeout decides whether a voter is current](no-timeout-decides.md)
+- [Spare voters let a large cluster restart without two machines](spare-voters.md)
 - [A restart note lets a bare majority serve](restart-note.md)
 - [The users' own certificates](own-certificates.md)
 - [Numbered fields, and a level for the cluster](numbered-fields.md)
 - [Rolling restarts, and a codec that keeps to the level](rolling-restarts.md)
+- [Forgetting dropped names and old times](forgetting-names-and-times.md)
+- [No file without a claim on the disk](disk-claims.md)
+- [The tiny segments that a crash leaves](tiny-segments.md)
 - [A newcomer counts only once it works](joining.md)
+- [Coming back costs nothing](coming-back.md)
+- [A lost zone](lost-zone.md)
+- [The waits of a failover, one by one](failover-waits.md)
 - [Quick cuts](quick-cuts.md)
 - [From durable to readable in one ledger entry](round-path.md)
 - [The catalog's identities and past](catalog-past.md)
+- [Columns change, and stored rows do not](changed-columns.md)
 - [Tables from before an upgrade](old-tables.md)
+- [Deleting level 1](level-1.md)
 - [What the code assumes of its libraries, and which defaults were unsafe](checked-assumptions.md)
 - [Four known faults of the JDK and the libraries](library-faults.md)
 
@@ -35,10 +44,13 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Small statements: pipelining, and a beat for trickles](small-statements.md)
 - [The fixed cost of a statement, and what caps the unpaced rate](fixed-costs.md)
 - [The path of a small statement](statement-path.md)
+- [Feeds that await each statement](eager-feeds.md)
+- [Judging while rows are synced](short-rounds.md)
 - [One connection that awaits large statements](large-statements.md)
 - [Feeds behind a full disk queue](feeds-on-a-full-disk-queue.md)
 - [Feeds through a disk's slow spell](slow-spells.md)
 - [The top rate](top-rate.md)
+- [The heaviest feed's cycle](heavy-feed.md)
 - [The tail of acknowledgements](acknowledgement-tail.md)
 - [Where the time of ingest goes](ingest-speed.md)
 - [Parsing rows](parsing-rows.md)
@@ -91,7 +103,11 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [Projections are learnt from the shapes of queries](projections.md)
 - [How keepers keep projections up to date](projection-steps.md)
 - [A query finds a projection by what it computes, and races its keepers](projection-reads.md)
+- [What a learnt report costs, by segments and by nodes](report-costs.md)
+- [An index is a projection of where each value lies](indexes.md)
 - [A projection's runs are ordered by day, merged eight at a time, and searched by bounds](projection-runs.md)
+- [Large projections are dealt evenly over small machines, and merged once](projection-sizes.md)
+- [Making a projection takes one read where segments are small, and many nodes where groups are many](projection-builds.md)
 - [One rule for readers](scheduler.md)
 - [A herd is planned a few at a time](planning-herds.md)
 - [Small appends wait for earlier ones](self-clocked-appends.md)
@@ -108,6 +124,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [A window partition or a percentile's group of any size](large-groups.md)
 - [Windows without sorting text, and the best row of each key](windows-and-best-rows.md)
 - [Formatting long results](long-results.md)
+- [Exporting Parquet at the machine's speed](parquet-export.md)
 - [Where order shows in an aggregate](order-in-windows.md)
 - [Subqueries that can fail](guarded-subqueries.md)
 - [Each volatile call has an identity](volatile-calls.md)
@@ -121,31 +138,41 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [A load checks all files first, and finds trailers by their structure](load-checks-first.md)
 - [One reader of delimited text](one-csv-reader.md)
 - [A restore that keeps its numbers, through many nodes](restore-keeps-numbers.md)
+- [Continuous backup: segments as they are, and a chain of checkpoints](bucket-backup.md)
+- [Cold rows: a stub, and the rest of its segment in the bucket](cold-rows.md)
 - [Reading Kafka without losing rows or nodes](kafka-offsets.md)
+- [Sinks: the target keeps the position, and the ledger brackets it](sinks.md)
 - [One mapping for JSON, Avro, Protobuf and FIX](fields-and-formats.md)
 - [What tools ask of the catalog, and workbooks](tools-and-workbooks.md)
+- [RETURNING, and what more tools needed](returning-and-tools.md)
+- [Constants and deletions in a map, and logins that end](deletions-and-logins.md)
 - [Every way in, on other tables](ways-in.md)
 
 ## Large clusters
 
 - [Scale: what broke on the way to 600 nodes](scale.md)
 - [A tenth of the full size](sixty-machines.md)
+- [Projections on 60 machines, and at full size](projections-on-many-machines.md)
 - [A tenth of the cluster, with the hardest keys](tenth-with-random-keys.md)
 - [The whole cluster: 40 billion rows](whole-cluster.md)
+- [Earlier runs on many machines: their figures](earlier-large-runs.md)
 - [The first reports on 45 machines](cold-readers-on-45-machines.md)
 - [Overload in a large cluster](overload.md)
 - [Late rounds in a large cluster](late-rounds.md)
 - [Each node judges whether it lags](slow-machines.md)
 - [Partial partitions](partial-partitions.md)
 - [A cold cluster under sudden load](cold-start.md)
+- [A cold node's first reports](cold-reports.md)
 - [A rehearsal before the first row](rehearsal.md)
 
 ## Tests
 
 - [Where the time of the checks goes](check-time.md)
 - [The simulation](simulation.md)
+- [A newcomer's trial of the manual](newcomers-trial.md)
 - [The promise check](promise-check.md)
 - [The promise check: changes of voters, crashes and times](promise-check-of-voter-changes.md)
+- [The promises of 0.8.0, checked against recorded clients](release-0.8.0-promises.md)
 
 ## Benchmarks
 
@@ -158,6 +185,7 @@ stood when it was written; [the manual](../README.md#pages) tells how they stand
 - [The figures of 0.3.0](figures-0.3.md)
 - [The benchmarks of 0.4.0](benchmarks-0.4.md)
 - [The benchmarks of 0.6.0](benchmarks-0.6.md)
-- [What the fixes of 0.7.0 cost](benchmarks-0.7.md)
+- [What the fixes of 0.7.0 cost](benchmarks-0.7.md), and [its figures](figures-0.7.md)
 - [0.8.0 in progress, beside 0.7.0](benchmarks-0.8.md)
+- [The upgrade from 0.7.0, and the outside cases, before 0.8.0](release-0.8.0-upgrade.md)
 - [What the fixes of 0.5.0 cost the main job](cost-of-the-fixes.md)

@@ -50,3 +50,5 @@ change that can have been acknowledged, at no cost. In a large cluster the lease
 
 A node whose clock is wrong by more than the lease finds no stamp recent, and reads as before. An idle cluster has no stamps, and
 reads too. The gain by itself was not timed: on five nodes of a busy machine, a COPY was answered after 3 to 5 ms when it had to read, and after 1 when not.
+
+Since 0.8.0 a small cluster has the longer lease too, and [a change asks its members](eager-feeds.md#what-was-built). A paused one holds it up for 300 ms at most.

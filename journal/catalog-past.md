@@ -13,7 +13,7 @@ Now each object has an id and a revision, and whatever refers to it does so by i
 |---|---|
 | Refuse a table's past after any change to it | One added column would end every recorded report. |
 | A whole catalog for each change | Snapshots and backups would hold each copy in full, and rights must be today's anyway. |
-| **The spans of each name** | Three numbers for each change. Columns are only appended and never change their type, so a plan of the past scans today's table by position. The holders, the key index and the cache of aggregates need not know of it. |
+| **The spans of each name** | Three numbers for each change. Columns keep their positions, so a plan of the past scans today's table by position. The holders, the key index and the cache of aggregates need not know of it. |
 
 A catalog for a past watermark gets a version of its own on that node, so the cache of plans needed no change. Live reads never need one.
 

@@ -37,7 +37,7 @@ A developer (a model) who had not written this table checked it against the page
 | 34 | A lost key range stops the watermark | The wait itself keeps reads whole. Its length: [lost key index rebuilds slowly](bugs/lost-key-index-rebuilds-slowly.md) |
 | 35 | The target rate | No bug of correctness. sizing.md has what was measured. |
 | 36 | Rows end | No bug, since an admin asks for it. The pages now agree. |
-| 37 | Reads that never succeed | Exports are mended: [long export under retention](bugs/long-export-under-retention.md). Views in part, and listed: [view far behind](bugs/view-far-behind.md). A first read after billions of amendments is refused while its set is unknown, as the brief asks, and the fetch goes on for the next. That size was never run. |
+| 37 | Reads that never succeed | Exports are mended: [long export under retention](bugs/long-export-under-retention.md). So are views: [view far behind](bugs/view-far-behind.md). A first read after billions of amendments is refused while its set is unknown, as the brief asks, and the fetch goes on for the next. That size was never run. |
 | 38 | A majority refuses work | Mended: [lost appends refuse writes](bugs/lost-appends-refuse-writes.md), [repair fills the disks](bugs/repair-fills-the-disks.md), [overlapping loads starve a closing](bugs/overlapping-loads-starve-a-closing.md). `23514` after `40003` is no bug: a closed period's keys may go, so its resends cannot be judged. The closing is a fence, so a look-up after it tells for good whether the rows are stored. |
 | 39 | The promise check | Mended for errors and zones: [promise check excuses errors](bugs/promise-check-excuses-errors.md). promises.md lists what it leaves out. |
 | 40 | How many ways break the promises | Mended: the known issues are one list that begins with lost rows and wrong answers, and the README describes them. |

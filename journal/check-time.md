@@ -20,3 +20,13 @@ These ran one after another, and a fixed range of ports for each JVM allowed onl
 | Only the quick compiler for the quick check | Not kept. It saved a third of the processor time, but `ExecutorTest` took 29 s for 16, and a test of deep nesting overflowed its stack. |
 
 The quick check lists the classes that it leaves out, so that a new test is in it unless someone says otherwise.
+
+## Back to about half an hour
+
+With 0.8.0's tests it took 38 minutes. `HistoriesTest` began late and ran for 871 s, so the lab's step ended with that one class, while the server's eight cores had been idle for a quarter of an hour. The lint had the machine to itself for 287 s before that.
+
+The two longest classes were split, and the lint, the console and the simulations now follow the server's tests on their cores. Together that gave 27 minutes: 997 s for the lab's clusters, and 567 for the classes that run alone. The changes were not timed apart.
+A second run took 33 minutes, with 1,369 s for the clusters, on a host that withheld four times as much of the cores. So half an hour is not certain.
+
+One run had failed in `OracleTest`, with a statement timeout while its tables were loaded. PostgreSQL's limit of one second, which is meant to drop dear generated queries, also covered the load and its `ANALYZE`. It now covers only those queries.
+Both servers word that error alike, so it is not proved that it was PostgreSQL's. Winnow's limit of 20 s stays.

@@ -13,7 +13,7 @@ and the tail through? The tunnel and the stolen time that compete with that thre
 
 ## What was seen
 
-Each row is one run of the command in [Sizing](../docs/sizing.md#the-first-reports-on-45-machines), on a new cluster, from f66ba17d. The last four had the same machines.
+Each row is one run of the command in [Earlier runs](earlier-large-runs.md#the-first-reports-on-45-machines), on a new cluster, from f66ba17d. The last four had the same machines.
 All checked answers were right. The five runs, and one that a mistake in the set-up spoiled, took 31 core-hours.
 
 | Build | Paced: the worst report's p99, s | Unpaced: M rows/s | The tail's worst wait, s | p50 of R1, R2, R3 and R5, s |

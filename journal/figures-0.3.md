@@ -1,9 +1,9 @@
 # The figures of 0.3.0
 
 The figures on this page are of version 0.3.0, whose benchmark judged a rate by the last quarter of a run alone.
-[Sizing](../docs/sizing.md#what-has-been-run) has those of large clusters on this version.
+[Sizing](../docs/operating/sizing.md#what-has-been-run) has those of large clusters on this version.
 
-[Running the benchmarks](../docs/bench.md) describes the workload, the figures and how answers are checked.
+[Running the benchmarks](../docs/testing/bench.md) describes the workload, the figures and how answers are checked.
 Unless a figure is marked *shared*, it comes from an otherwise idle virtual machine with 32 AMD EPYC
 cores, 125 GB of memory and 80 GB of free disk. That machine runs the load and all 5 nodes of 2 GB,
 with 3 copies and fsync. *Shared* figures come from part of a busy machine of the same kind.
@@ -140,7 +140,7 @@ Cases with options ran with readers as `winnow bench --rate 1.5M --rows 50M --ke
 | R4 look-up | 1.8 | 16.4 | 1.0 |
 | R5 account | 3.2 | 3.3 | 1.1 |
 
-R1 and R5 use the totals that segments [store](../docs/reading.md), which is not the cache.
+R1 and R5 use the totals that segments [store](../docs/internals/reading.md), which is not the cache.
 
 | Target | Measured | Met |
 |---|---|---|
@@ -152,4 +152,4 @@ R1 and R5 use the totals that segments [store](../docs/reading.md), which is not
 | At 1.5 M rows/s, the others' p99 under 1 s | see the main job | yes |
 | 50,000 look-ups a second from 3,000 connections | Commit ee49883: 86,665, p99 81 ms (`bench lookups --rows 20M --seconds 8`) | yes |
 
-[Sizing](../docs/sizing.md) has the runs on more nodes and machines.
+[Sizing](../docs/operating/sizing.md) has the runs on more nodes and machines.

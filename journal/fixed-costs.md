@@ -16,7 +16,7 @@ Profiles of both loads are flat. A third to a half is in the kernel, where wakin
 "Seldom" first meant a pause of 20 ms after the answer. By that rule a slow cluster would stop holding, and so make more work. It now means 40 ms between sends.
 
 Three runs each, in turn, on 32 cores. The commits are 689603b9 and fa10b758, between which there are other changes too. The second and third
-cases ran side by side on one disk. Each was timed after 34 to 54 s, while the compilers were still at work. [The manual](../docs/bench.md#uneven-traffic) has the options.
+cases ran side by side on one disk. Each was timed after 34 to 54 s, while the compilers were still at work. [The manual](../docs/testing/bench.md#uneven-traffic) has the options.
 
 | Case | | Before | After |
 |---|---|---|---|

@@ -12,10 +12,18 @@
 | The holder reads twice, sends a sum with each range's keys, and each copy checks before it judges | Chosen. It needs no stored field, message, thread hop or sync, and a mismatch costs one more read of a slice. |
 
 A copy gives no verdict unless its keys add up, and the leader already covers a round only if the ranges' row counts do. So the leader needs no sums.
-[The manual](../docs/judging.md#keys-are-checked-on-their-way) lists the checks. The sum has 32 bits because a large cluster's sections have only two or three keys, of about 4.5 bytes each.
+[The manual](../docs/internals/judging.md#keys-are-checked-on-their-way) lists the checks. The sum has 32 bits because a large cluster's sections have only two or three keys, of about 4.5 bytes each.
 
 **A wrong first version** read twice through one view of the extent. But a log's cursor keeps a column's bytes and checks them only once, so both readings could
 agree on a spoiled buffer. Each reading now opens the extent for itself.
+
+## A sweep over every step
+
+`MisreadKeysTest` spoils a key at chosen steps, over rows in memory. `MisreadSweepTest` chooses nothing. Whole simulated nodes write a key, resend it, freeze its rows, restart and lose their indexes,
+and that history is repeated once for each message and each read of the disk that carried the key, with its lowest bit flipped there. That reaches appends, previews, recovery of logs, freezing, copies of segments, catch-ups and rebuilds.
+
+With 20 seeds each on 1, 2, 3 and 5 nodes, none of 5,168 misreadings changed an answer. With `KeySums.check` taken out, 10 of the first seed's 117 on 1 and 3 nodes did.
+The table has no versions, and the faults end before the queries: a key that is misread in a query's own plan or result is not guarded.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # A large transaction is committed by one entry, and numbered by many
 
 Up to 0.5.0 a transaction of over 16 MiB was numbered piece by piece as its writer sent it. A killed writer left 132,690 rows of 6 million.
-[The manual](../docs/large-transactions.md) has what is built now.
+[The manual](../docs/guide/large-transactions.md) has what is built now.
 
 ## The options
 

@@ -1,7 +1,7 @@
 # Materialized views are runs of groups on two keepers
 
 One account's net position took 3 s on 10 million amended rows, and the cache kept nothing above 6 MB. The aim was 5,000 look-ups a second
-in 2 million groups beside feeds, exact at each reader's watermark, for 1.3 times the CPU of ingest. [The manual](../docs/projections.md#how-it-works) has the design.
+in 2 million groups beside feeds, exact at each reader's watermark, for 1.3 times the CPU of ingest. [The manual](../docs/internals/projections.md#how-it-works) has the design.
 
 ## Where the states lie
 

@@ -61,7 +61,7 @@ by themselves was not separated from that limit; by arithmetic they cut the writ
 
 ## On 600 one-core machines
 
-Three zones, TLS, 5 copies, three load machines, both runs from empty folders with no ramp. `docs/sizing.md` has the command, and
+Three zones, TLS, 5 copies, three load machines, both runs from empty folders with no ramp. `docs/operating/sizing.md` has the command, and
 the first run's figures. Joining took 37 and 58 s; in the first, no node was marked down on the way.
 
 | Run | Readable within 5 s of due | Late rows | Standstill | Elections without a fault |
@@ -102,7 +102,7 @@ of receiving, and then 1.3 s in which the appends left in three bursts, a round 
 
 ### On 600 machines again
 
-Commit 5a5fb880, both from empty folders on the same machines. `docs/sizing.md` has the second run's command and figures.
+Commit 5a5fb880, both from empty folders on the same machines. `docs/operating/sizing.md` has the second run's command and figures.
 
 | Connections | Result |
 |---|---|

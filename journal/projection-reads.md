@@ -81,6 +81,7 @@ A scan that is under way when one is learnt takes that turn or queues for it. On
 
 Three of the four were then made in about 40 s, and R3's was not after 50. That run still had the cache of aggregates, and the earlier one did not. Its reports were all late, so this alone does not cure a cold start.
 The cost is that a scan of a second can wait behind one of a minute, for as long as a build lasts. A build that has failed holds nobody back.
+Since this made quick scans queue too, [only slow ones give way now](projections.md#turning-it-on).
 
 ## Where it meets the rest
 

@@ -1,7 +1,7 @@
 # A projection's runs are ordered by day, merged eight at a time, and searched by bounds
 
 A view by day, account and symbol cost 1.6 µs a row, and one account's day read the whole day. Its top 100 added up all of the day's millions of groups.
-Keepers were now to get a hundred small runs a second, and to answer at each of their watermarks. [The manual](../docs/projections.md#how-it-works) has the design.
+Keepers were now to get a hundred small runs a second, and to answer at each of their watermarks. [The manual](../docs/internals/projections.md#how-it-works) has the design.
 
 ## Figures
 

@@ -90,12 +90,12 @@ Its threads spent up to four cores on netting's steps and as many on its top gro
 These two changes have not been timed in the rush.
 
 What is left to do: spread a table's first keepers over its three, since one node now does all steps and all reads; intern a step's text keys once for all projections;
-and make a table's new projections by one scan, since each opens every segment.
+and make a table's new projections by one scan, since each opens every segment. The first and the last were [later measured, and left](projections.md#not-built).
 
 ## Making a slice
 
-The rows are halved by their numbers until a piece has about 4 million, and up to four pieces are made side by side. Later pieces are larger if the first made few groups.
-Numbers alone would not do, since all tables share them and a restore skips 2^43. The first pieces have high priority, and later ones too if a reader has been refused within a minute.
+The rows are halved by their numbers until a piece has about 4 million, and up to four pieces are made side by side. Later pieces are larger if the first made few groups, and all are if a learnt one is estimated to be small.
+Numbers alone would not do, since all tables share them and a restore skips 2^43. All have normal priority, since [high starved other queries](bugs/late-rows-on-four-cores.md).
 A reader never waits for a slice that is being made, or that lacks over 8 million numbers. It is refused at once, and scans.
 
 A slice of `latest` is made in one piece, since pieces would each have to subtract what the later ones amend.
@@ -112,6 +112,7 @@ A keeper that is far behind asks all others first, so a successor or an emptied 
 | Copy files | Damage would spread unseen, and recent runs are not files. |
 
 Copying everything had a flaw, found by reading: new runs waited behind the copy of a large merged one, on both standbys at once. A run of over 262,144 groups is now named and not sent, if the taker has its parts, and the taker repeats that merge.
+Standbys have since [stopped merging, and copy packed blocks](projection-sizes.md#what-a-row-costs).
 
 ## Where it meets the rest
 

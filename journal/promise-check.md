@@ -93,7 +93,7 @@ With 4 of 9 nodes killed, paused, split off or muted, the leader among them, it 
 
 The documented promises were listed afresh and compared with the check. It gained binary COPY, pipelines without
 BEGIN, JSON uploads, HTTP queries, cursors, joins, top-N and large groupings, and two rules: `57P03` stores nothing,
-and an answered HTTP write is readable. What is still uncovered is listed in `docs/promises.md`.
+and an answered HTTP write is readable. What is still uncovered is listed in `docs/testing/promises.md`.
 
 No judged run lost or invented a row, or gave a wrong answer. Six broke `THE_CLUSTER_RECOVERS`, which ends a run's
 faults. Runs shared one busy machine, at 10,000 nominal rows/s unless stated. "Stall" is the longest in the table of faults
@@ -135,7 +135,7 @@ all four wipes hit that window, and each change was given up within 6 s.
 
 **D. The check's own mistake. Fixed.** A restore aimed at a repair copied the folder, wiped the node, and put the copy
 back. That is a retired member's folder, which is not promised to work, and the member that replaced it was gone for good. The
-copy is now taken after the wipe. One oddity remains: `docs/ledger.md` says that such a node exits, but while it is
+copy is now taken after the wipe. One oddity remains: `docs/internals/ledger.md` says that such a node exits, but while it is
 still a voter and nobody can replace it, it stayed and served. Its answers were right, and since c952367 it refuses clients.
 
 ### Against the targets
@@ -305,7 +305,7 @@ is. A longer run should do better, and was not tried.
 
 ### The manual
 
-`docs/promises.md` now maps the five promises to the rules, and says where the rules are narrower than it had claimed. Healing gets two
+`docs/testing/promises.md` now maps the five promises to the rules, and says where the rules are narrower than it had claimed. Healing gets two
 minutes for each of three steps. Refusals are judged only when a majority is killed. A retryable error breaks nothing, even without
 a fault.
 
@@ -460,7 +460,7 @@ one host or three, and 2 to 12 for a command that had got in. So a command that 
 - A first login that is cut is excused like a refused one.
 - A cut at the driver's own `SET application_name`, with no other host left, gives an I/O error that is not excused. That errs on the strict side, and could fail a sound run.
 
-In both commits, any failure after 60 s from a command's start counts as retryable. `docs/promises.md` now says so.
+In both commits, any failure after 60 s from a command's start counts as retryable. `docs/testing/promises.md` now says so.
 
 ## The check of 0.4.0
 

@@ -14,7 +14,7 @@
 The mark outlives the process, since a node counts as up before its services have started. No file is closed, so there is still one way to start.
 A JVM ended 300 to 600 ms after its last hook, so the node closes its links first. What that gains was not measured apart.
 
-**Runs** of [the benchmark](../docs/benchmarks.md#a-rolling-restart), as the longest wait of a statement on another node:
+**Runs** of [the benchmark](figures-0.7.md#a-rolling-restart), as the longest wait of a statement on another node:
 
 | Version | ms | Rate |
 |---|---|---|

@@ -37,7 +37,7 @@ At 0.6 ms and 40 µs that is 0.85 ms. A cycle that takes all that has arrived ma
 | Judge ahead, and undo it if the order changes | Not built. The key log, the filter and the maxima would all need an undo, and a checkpoint could store an order that never was. |
 | The leader compares the keys of a round, and shards only say which are old | Not built. One node would decide alone. |
 | The leader announces a round, and writers shuffle as usual | Not built. It keeps the 20 parcels, and adds a hop. |
-| **Keys go to the leader with the report. Copies [preview](../docs/judging.md#previews) the round, and one entry numbers and covers it.** | Chosen. A preview changes nothing, so any failure only sends the rows the old way. The old way stays for large rounds, whose keys must not pass one node. |
+| **Keys go to the leader with the report. Copies [preview](../docs/internals/judging.md#previews) the round, and one entry numbers and covers it.** | Chosen. A preview changes nothing, so any failure only sends the rows the old way. The old way stays for large rounds, whose keys must not pass one node. |
 | Preview the next round while the last commits | Not built. It needs a second place for keys that are not entered yet, saves half of J, and makes more entries. |
 
 A round now has one offer for each report, 4 previews, 4 answers, one entry and 4 pushes. Verdicts on covered rounds share a message each 20 ms.
@@ -100,3 +100,6 @@ That is some 4 ms of CPU for each entry, going by the leader's messages. It has 
 | All copies crash before they enter the round | They take it from the raw rows, as they do everything after their checkpoints. |
 
 `PreviewsTest` has a case for a preview that is never committed, a faulty copy, a lone copy, a spoiled key and that crash. The simulator's seeds preview their small rounds among all faults.
+
+`HistoriesTest` has no step for previews. Its table has versions, which are never previewed, and a previewed entry leaves the state that two usual ones would, so no question could tell them apart.
+Where they meet closing and expiry, the simulator's tables for those have no versions, and so are previewed.

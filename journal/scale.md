@@ -1,7 +1,7 @@
 # Scale: what broke on the way to 600 nodes
 
 For 0.1.0 only 17 machines of 4 cores could be had, so 600 nodes ran only in the simulator. For 0.2.0 there were 75 of 8
-cores, and for 0.3.0 there were 50. The current figures are in `docs/sizing.md`.
+cores, and for 0.3.0 there were 50. The current figures are in `docs/operating/sizing.md`.
 
 ## The pace of rounds
 
@@ -93,7 +93,7 @@ Three changes answered the three misses above, and were tried only in the simula
 | The largest feeds filled their holders | A writer whose holders have half as many rows again as the mean takes another existing group. No new holder set arises. |
 
 Commit b481221, on 50 machines, so two thirds of a core a node where the last run had one. All 600 had joined 10 s after the first
-query. Then four runs on the one cluster; `docs/sizing.md` has the last three. The first, cold at 600,000 rows/s with 150 active
+query. Then four runs on the one cluster; `docs/operating/sizing.md` has the last three. The first, cold at 600,000 rows/s with 150 active
 readers, had its latest row readable 1.5 s after the acknowledgement, where 0.2.0's had 5.1 and 5.7 s.
 
 | | 0.2.0 | 0.3.0 |
@@ -136,7 +136,7 @@ Commit b481221, on machines of 2 cores, gave 2.1, 5.8 and 10.6 M rows/s on 5, 20
 
 ## On one machine
 
-Commit d72ddbc, 18 cores, 15,000 rows/s; `docs/sizing.md` has the command and the chart. 0.1.0 did not hold 100 nodes on 9 cores.
+Commit d72ddbc, 18 cores, 15,000 rows/s; `docs/operating/sizing.md` has the command and the chart. 0.1.0 did not hold 100 nodes on 9 cores.
 
 | Nodes | 5 | 25 | 100 | 200 |
 |---|---|---|---|---|

@@ -77,7 +77,7 @@ A high-priority report beside 100 heavy queries, three nodes on 22 cores, as a m
 ## Wrong guesses
 
 - The first askers of a new report took large turns. Once it had proved quick, later ones passed them for 13 s. A waiting read now looks at its kind's cost again.
-- Queries of one shape were taken to cost the same. A short one [waited without limit](../docs/scheduling.md#turns) behind long ones that differed in a constant.
+- Queries of one shape were taken to cost the same. A short one [waited without limit](../docs/internals/scheduling.md#turns) behind long ones that differed in a constant.
 - Removing `ReportPacer` failed a simulated overload, and the reports [were not the cause](self-clocked-appends.md).
 
 ## The first seconds

@@ -5,7 +5,7 @@ Each node cached only the reports that it had coordinated. With readers spread o
 | Option | Verdict |
 |---|---|
 | A cache on each node alone, as in 0.2.0 | Replaced. |
-| **One of a few members also keeps each plan's answer, and the others ask it** | Chosen, in 3b77acf. [Reading](../docs/reading.md) has the rules. |
+| **One of a few members also keeps each plan's answer, and the others ask it** | Chosen, in 3b77acf. [Reading](../docs/internals/reading.md) has the rules. |
 
 **No comparison of this change alone was kept.** These figures are from runs before and after it, with other changes between:
 

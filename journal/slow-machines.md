@@ -10,7 +10,7 @@ nothing named it. Only writers judged holders, each by single appends, and with 
 | Each part judges its own peers | Not built. It takes five mechanisms, each node learns anew, and a node that is given no work cannot show that it has recovered. |
 | Nodes accuse each other, and the leader counts | Not built. A node that pauses accuses everybody, and a slow leader would judge itself. |
 | Acknowledge on F + 1 of the holders | Not built. From five nodes on, F + 1 is all of them. |
-| Each node measures itself, compares with four peers, and marks itself in the ledger | Chosen. It costs five small calls and two syncs a second, at any size. [The manual](../docs/slow-machines.md) has the rules. |
+| Each node measures itself, compares with four peers, and marks itself in the ledger | Chosen. It costs five small calls and two syncs a second, at any size. [The manual](../docs/operating/slow-machines.md) has the rules. |
 
 ## Gains
 
@@ -47,3 +47,35 @@ lateness no longer counts. With the leader and one more of five frozen again and
 | After, 15 freezes | 0.9 s | 1.5, 1.5, 2.3 s |
 
 The 2.3 s came in the cluster's first 40 s, and was not traced.
+
+## Disks that are slow only to read
+
+Such a node synced promptly, so it was not marked. Its turns ended by the clock with little done, so no page was late either.
+
+The probe now drops its page from the cache and reads it back. Timing real reads was the other option, but they differ in size from node to node, and stop once a node is spared.
+A disk that serves that one page from a cache of its own still goes unmarked. So each coordinator also measures its holders and relays, by the time that a page took over the processor time in it.
+Rows a second would have needed a figure for each kind of query.
+
+| Two of three holders cover 1,000 rows in each second, in the simulator | The scan of 50,000 |
+|---|---|
+| Before | Over 10 s |
+| A free holder that is four times as quick, or not yet measured, takes the rest | Under 10 s; with one slow holder, under 2 s |
+| The next scan, with one slow holder | Under 0.1 s |
+
+The choice of relays has no test of its own, and shuffles go only by the mark.
+
+## Reads of `latest.*` and of views
+
+When all copies of a key range were silent, each holder waited 4 s for them, and the coordinator then tried the next, for 33 s in all. Now the second such refusal ends the read. One is not enough, since that holder alone may be cut off.
+
+Failing over needed nothing more than [the race of keepers](projection-reads.md#the-read). Five nodes on four cores took 5,000 amendments a second. The longest call on the other nodes, in seconds, in one run:
+
+| Event | Writes | Plain scans | `latest` | A view | A view of `latest` |
+|---|---|---|---|---|---|
+| The first keeper is paused | 0.5 | 0.5 | 0.5 | 0.5 | 0.5 |
+| Another follower is paused | 0.5 | 0.5 | 0.6 | 0.02 | 0.2 |
+| The first keeper is killed; it returns | 0.04; 0.1 | 0.03; 0.8 | 0.03; 0.8 | 0.02; 0.2 | 0.04; 0.2 |
+| The leader is stopped in order | 0.3 | 0.03 | 0.1 | 0.2 | 0.1 |
+| The leader is paused | 1.3 | 1.3 | 1.2 | 0.8 | 0.8 |
+| Two are paused | 0.8 | 0.5 | 0.6 | 0.5 | 0.5 |
+| Two are killed; they return | 0.7; 1.5 | 0.02; 1.3 | 0.08; 1.6 | 0.05; 0.2 | 0.03; 0.5 |

@@ -64,7 +64,7 @@ The [ahead-of-time cache](cold-start.md#the-ahead-of-time-cache-measured-and-not
 
 ## All 106 queries of `winnow bench shapes`
 
-[The manual](../docs/benchmarks.md#queries-beside-050) has the method and the figures. These 12 remain a fifth slower on five nodes:
+[The manual](figures-0.7.md#queries-beside-050) has the method and the figures. These 12 remain a fifth slower on five nodes:
 
 | Suite | New median over old |
 |---|---|

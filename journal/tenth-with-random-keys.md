@@ -20,7 +20,7 @@ The cold step began during the nodes' rehearsal, and did not hold 15,000 rows/s.
 
 ## Sixty machines
 
-Commit 093f98d8, one run of 54 minutes with two load machines of four cores: 61 core-hours. `docs/sizing.md` has the steps' figures.
+Commit 093f98d8, one run of 54 minutes with two load machines of four cores: 61 core-hours. [Earlier runs](earlier-large-runs.md) has the steps' figures.
 The zone was cut before a machine was destroyed, since a replacement takes six minutes to settle. Two more runs of the main job are not in that table:
 
 - One minute, with 15 uncached reports added to explain them: 3 of 123 reports other than look-ups were late.

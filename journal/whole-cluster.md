@@ -28,7 +28,7 @@ with one that matches counts as examined, though only that row is read.
 
 No more than 500 machines could be had. Five of eight cores made the load, and the other 495 took the whole workload, so each had a fifth more than planned.
 They were held for 98 minutes: 865 core-hours. Seven were lost along the way, for reasons that they did not tell; one of them held no data.
-Three were replaced. So few steps began with a whole cluster. `docs/sizing.md` has the figures that stand.
+Three were replaced. So few steps began with a whole cluster. [Earlier runs](earlier-large-runs.md) has the figures that stand.
 
 ### The load
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>winnow</groupId>
     <artifactId>winnow</artifactId>
-    <version>0.8.0-SNAPSHOT</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>winnow-lab</artifactId>
 
@@ -12,7 +12,7 @@
     <dependency>
       <groupId>winnow</groupId>
       <artifactId>winnow-server</artifactId>
-      <version>0.8.0-SNAPSHOT</version>
+      <version>0.8.0</version>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

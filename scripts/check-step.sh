@@ -10,6 +10,8 @@ exec > >(tee "target/$step.log") 2>&1
 
 # Maven finds the server's classes only after a compile phase. Steps that run together must not write them.
 built=(mvn -B -Dmaven.main.skip -Dmaven.resources.skip compile)
+lab=("${built[@]}" surefire:test@default-test -DskipServerTests)
+simulations='winnow/sim/**/*Test.java'
 server_cores=()
 lab_cores=()
 server_forks=$WINNOW_TEST_JVMS
@@ -38,16 +40,20 @@ case $step in
     if command -v micromamba >/dev/null; then
       scripts/clients.sh
     else
-      echo "Skipping the Python and Node.js clients: they need micromamba (https://mamba.readthedocs.io)." >&2
+      echo "Skipping the Python and Node.js clients and the S3 servers: they need micromamba (https://mamba.readthedocs.io)." >&2
     fi
     ;;
-  lint) mvn -B -Plint spotless:check test-compile "$@" ;;
-  console) console/check ;;
+  lint) "${server_cores[@]}" mvn -B -Plint spotless:check test-compile "$@" ;;
+  console) "${server_cores[@]}" console/check ;;
   server-tests)
     "${server_cores[@]}" "${built[@]}" surefire:test@default-test -pl server -DforkCount="$server_forks" "$@"
     ;;
-  lab-tests)
-    "${lab_cores[@]}" "${built[@]}" surefire:test@default-test -DskipServerTests -DforkCount="$WINNOW_TEST_JVMS" "$@"
+  lab-tests) "${lab_cores[@]}" "${lab[@]}" -DforkCount="$WINNOW_TEST_JVMS" "$@" ;;
+  lab-clusters)
+    "${lab_cores[@]}" "${lab[@]}" -DforkCount="$WINNOW_TEST_JVMS" -Dsurefire.excludes="$simulations,**/*\$*" "$@"
+    ;;
+  simulations)
+    "${server_cores[@]}" "${lab[@]}" -DforkCount="$server_forks" -Dsurefire.includes="$simulations" -DtempDir=simulations "$@"
     ;;
   server-alone) "${built[@]}" "${alone[@]}" -pl server "$@" ;;
   lab-alone) "${built[@]}" "${alone[@]}" -DskipServerTests "$@" ;;

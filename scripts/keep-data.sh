@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
-# Writes a small cluster's folders to lab/src/test/released/VERSION.tar.gz, and its backup to
-# released-backups beside that. ReleasedDataTest opens them in every later version. Run it once for
-# each release that changes a stored format. LAUNCHER is that release's, by default this tree's.
+# Writes a small cluster's folders to lab/src/test/released/VERSION.tar.gz, and its backups to
+# released-backups and released-buckets beside that. The tests in winnow.released open them in every
+# later version. Run it once for each release that changes a stored format, after scripts/clients.sh.
+# LAUNCHER is that release's, by default this tree's.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 version=${1:?usage: scripts/keep-data.sh VERSION [LAUNCHER]}
 winnow=${2:-./winnow}
 dir=$(mktemp -d)
-trap '"$winnow" cluster down --dir "$dir" >/dev/null; rm -rf "$dir"' EXIT
+minio=
+trap '"$winnow" cluster down --dir "$dir" >/dev/null; [ -z "$minio" ] || kill -9 "$minio"; rm -rf "$dir"' EXIT
 
 # The index has so little memory that a few thousand keys make a run on the disk.
 up() {
@@ -52,6 +54,7 @@ ALTER TABLE $1_first RENAME COLUMN total TO balance;
 ALTER TABLE $1_first ADD COLUMN total text;
 INSERT INTO $1_first VALUES (3, 30, 'added');
 BEGIN;
+SET LOCAL winnow.check_copies = off;
 CREATE TABLE $1_next (PRIMARY KEY (id)) AS SELECT id + 6 AS id FROM $1_first;
 ALTER TABLE $1_first RENAME TO $1_moved;
 ALTER TABLE $1_next RENAME TO $1_first;
@@ -89,6 +92,22 @@ ALTER TABLE $1_fills SET (retention = '900 years', close_column = day, close_aft
 SQL
 }
 
+# Changed columns under an index, barred roles and a paused sink. The names begin with PREFIX.
+change() {
+  cat <<SQL
+CREATE TABLE $1_orders (id int PRIMARY KEY, size smallint, ref varchar(4) NOT NULL, gone text);
+INSERT INTO $1_orders SELECT n, n, 'r' || n % 100, 'gone' FROM generate_series(1, 1500) n;
+CREATE INDEX $1_by_ref ON $1_orders (ref);
+ALTER TABLE $1_orders ALTER COLUMN size TYPE bigint, ALTER COLUMN ref DROP NOT NULL, DROP COLUMN gone;
+ALTER TABLE $1_orders ADD COLUMN gone text;
+ALTER TABLE $1_orders ALTER COLUMN gone SET DEFAULT 'new';
+INSERT INTO $1_orders (id, size) VALUES (0, 10000000000);
+CREATE ROLE barred_$1 LOGIN PASSWORD 'kept';
+ALTER ROLE barred_$1 NOLOGIN VALID UNTIL '2020-01-01 00:00+00';
+CREATE SINK $1_sink FROM $1_orders INTO KAFKA CONNECTION '127.0.0.1:0' TOPIC 'orders' WITH (enabled false);
+SQL
+}
+
 # Takes advisory lock KEY until the nodes stop. Another connection waits for it, and gives up.
 lock() {
   sql -c "SELECT pg_advisory_lock($1)" -c '\! sleep 60' >/dev/null &
@@ -119,6 +138,7 @@ lock 1
   echo "CREATE TABLE many_keys (id int PRIMARY KEY);"
   echo "INSERT INTO many_keys SELECT generate_series(1, 10000);"
   define snap
+  change snap
   age snap
   # These leave an open extent with losers in the last snapshot.
   printf 'INSERT INTO many_keys VALUES (%d);\n' {1..10}
@@ -136,13 +156,25 @@ lock 2
   define log
   echo "CREATE TABLE log_large (id int PRIMARY KEY, body text);"
   echo "INSERT INTO log_large SELECT n, repeat((n % 10)::text, 20000) FROM generate_series(1, 1000) n;"
+  change log
   age log
   echo "ALTER CLUSTER SET TOLERATE 2;"
 } | store
-mkdir -p lab/src/test/released{,-backups}
+mkdir -p lab/src/test/released{,-backups,-buckets}
 tar -C "$dir" --exclude=drafts --owner=0 --group=0 -Sczf "lab/src/test/released/$version.tar.gz" \
   cluster.properties node-0 node-1 node-2
 
-up
+up --set storage.checkpointMillis=2000
 "$winnow" backup "$dir/backup" --url postgresql://winnow@127.0.0.1:29100/winnow
 tar -C "$dir" --owner=0 --group=0 -czf "lab/src/test/released-backups/$version.tar.gz" backup
+
+mkdir -p "$dir/s3/records"
+HOME=$dir MINIO_ROOT_USER=kept-access MINIO_ROOT_PASSWORD=kept-secret MINIO_UPDATE=off MINIO_BROWSER=off MINIO_CALLHOME_ENABLE=off \
+  lab/target/s3/bin/minio server "$dir/s3" --address 127.0.0.1:29190 >"$dir/minio.log" 2>&1 &
+minio=$!
+curl -fs --noproxy '*' --retry 30 --retry-delay 1 --retry-all-errors http://127.0.0.1:29190/minio/health/cluster
+sql -c "ALTER CLUSTER SET STORAGE 's3://records/kept'
+  WITH (endpoint 'http://127.0.0.1:29190', region 'us-east-1', access_key 'kept-access', secret_key 'kept-secret')"
+until [ "$(sql -Atc 'SELECT checkpoint FROM sys.storage')" -ge 2 ]; do sleep 1; done
+"$winnow" cluster down --dir "$dir"
+tar -C "$dir/s3/records" --owner=0 --group=0 -czf "lab/src/test/released-buckets/$version.tar.gz" kept

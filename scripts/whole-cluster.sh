@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One step of the full-size run, on one load machine. docs/full-size-run.md has the steps' order.
+# One step of the full-size run, on one load machine. docs/testing/full-size-run.md has the steps' order.
 set -euo pipefail
 winnow=$(dirname "${BASH_SOURCE[0]}")/../winnow
 name=${1:?give a step, such as main, or main.2 for its second try}
@@ -8,7 +8,8 @@ shift
 : "${EVEN_FEEDS:=600}" "${MINUTE:=60}"
 rows=$((40000000000 / SHRINK))
 rate=$((1500000 / SHRINK))
-readers=(--readers $((3000 / SHRINK)) --active $(((299 + SHRINK) / SHRINK)))
+readers=$((3000 / SHRINK))
+active=$(((299 + SHRINK) / SHRINK))
 
 bench() {
   "$winnow" bench --url "$URL" --parts "$PARTS" --part "$PART" --timeout 120 "$@"
@@ -23,7 +24,19 @@ beside() {
 }
 
 main_job() {
-  bench --rate $rate --batch 400000 --pipeline 4 --poll 250 "${readers[@]}" "$@"
+  bench --rate $rate --batch 80000 --pipeline 4 --poll 250 --readers $readers --active $active "$@"
+}
+
+# await WHAT QUERY: asks until the query is true, and says how long that took.
+await() {
+  until [ "$(psql -XAt "$URL" -c "$2" 2>/dev/null)" = t ]; do
+    if [ $SECONDS -gt $((30 * MINUTE)) ]; then
+      echo "$1: not within $SECONDS s" >&2
+      exit 1
+    fi
+    sleep 1
+  done
+  echo "$1 after $SECONDS s"
 }
 
 promises=(promises --rate 2000)
@@ -42,6 +55,19 @@ case ${name%%.*} in
     beside "${promises[@]}" --healthy --seconds $((5 * MINUTE))
     main_job --resume "$name" --seconds $((5 * MINUTE)) "$@"
     ;;
+  catch-up)
+    await "Projections caught up" \
+      "SELECT count(*) = 0 FROM sys.projections WHERE NOT made OR lag > $((10 * rate))"
+    psql -X "$URL" -c "SELECT key_columns, slices, uses, stored_rows, bytes FROM sys.projections"
+    ;;
+  rush)
+    active=$readers
+    main_job --resume "$name" --seconds $((3 * MINUTE)) "$@"
+    ;;
+  restart)
+    await "All nodes served" "SELECT bool_and(up) AND watermark() > 0 FROM sys.nodes"
+    main_job --resume "$name" --seconds $((3 * MINUTE)) "$@"
+    ;;
   burst)
     main_job --resume "$name" --seconds $((MINUTE / 4)) \
       --then "name=Burst,rate=$((10 * rate)),seconds=10,even" "$@"
@@ -57,7 +83,7 @@ case ${name%%.*} in
   heavy) beside bench heavy --repeats 1 "$@" ;;
   verify) beside verify --share "${SHARE:-1%}" trades "$@" ;;
   *)
-    echo "The steps are cold, load, main, burst, replay, fault, heavy and verify." >&2
+    echo "The steps are cold, load, catch-up, main, rush, restart, burst, replay, fault, heavy and verify." >&2
     exit 2
     ;;
 esac || status=$?

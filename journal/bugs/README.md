@@ -43,7 +43,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | D3 | [Different ids became one key](different-ids-become-one-key.md)<br>[Damage in a FIX log went unnoticed](fix-damage-goes-unnoticed.md) | Mended | |
 | D4 | [`where` on a list, a group or a renamed field chose the wrong rows](where-on-lists-groups-and-aliases.md) | Mended | |
 | D5 | [The values of a renamed or late field vanished](renamed-or-late-field-vanishes.md) | Mended | |
-| D6 | [A decimal in Base64 was stored as its digits](base64-decimal-stored-as-digits.md)<br>[`adbc_ingest` stored 1.25 as 125](adbc-ingest-changes-decimals.md) | Mended | Base64 with the bytes of an ordinary number is [a limit](../../docs/fields.md#numbers-in-quotes). |
+| D6 | [A decimal in Base64 was stored as its digits](base64-decimal-stored-as-digits.md)<br>[`adbc_ingest` stored 1.25 as 125](adbc-ingest-changes-decimals.md) | Mended | Base64 with the bytes of an ordinary number is [a limit](../../docs/guide/fields.md#numbers-in-quotes). |
 | D7 | [RETRY REJECTED went by the rows of an earlier subscription](kafka-retry-mixes-subscriptions.md)<br>[A rejected message or a loss got no row](kafka-rejected-row-hidden.md)<br>[A lost tail went unnoticed before a subscription had read a message](kafka-start-misses-lost-tail.md)<br>[A commit from outside skipped messages](kafka-commit-from-outside.md) | Mended | |
 | D8 | [A subscription started at an open transaction, before its start](kafka-start-at-open-transaction.md)<br>[`start_time` did not hold for a topic that was filled later](kafka-start-time-forgotten.md) | Mended | |
 | D9 | [Protobuf was read otherwise than its own tools read it](protobuf-read-otherwise-than-protoc.md)<br>[A cut Avro file loaded, and old dates moved](cut-avro-file-loads.md)<br>[A Parquet field with two uses got one spelling](parquet-field-with-two-uses.md) | Mended | |
@@ -55,13 +55,14 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | E4 | [`restore --table` failed for hours on a period that was closed east of UTC](table-restore-refuses-closed-period.md)<br>[After a whole restore, the stubs of spent keys stayed on disk](restored-spent-keys-stay.md)<br>[After an upgrade, a view with `*` of a `sys` table failed with `XX000`](upgraded-view-of-sys-table-fails.md)<br>[The manual said that a routine backup ends the way back from an upgrade](backup-ends-the-way-back.md) | Mended | |
 | E5 | [`pg_dump` failed on a versioned table, and a table with options did not restore](dump-fails-on-table-options.md)<br>[An array parameter was described as text](array-parameter-described-as-text.md)<br>[A second join on a wide numeric with NULLs failed with XX000](second-join-fails-on-wide-numeric.md)<br>[One long value in a repeating column made a small join take 20 s](one-long-text-stalls-join.md)<br>[A large join on two equalities with OR compared all pairs](or-join-compares-all-pairs.md) | Mended | |
 | E6 | [A lone join waited 10 s, and then failed for lack of memory](shuffle-waits-for-own-small-sides.md)<br>[A running maximum of text was refused if one value was long](running-maximum-of-long-text-refused.md)<br>[A frame's offset from an outer query was called invalid](outer-frame-offset-called-invalid.md)<br>[The smallest floats had one digit more than in PostgreSQL](smallest-floats-have-extra-digit.md)<br>[Readers of unreachable keys were refused one after another](unreachable-keys-refused-in-turn.md)<br>[A large statement of narrow rows failed half way on an idle small node](narrow-rows-overrun-the-writer.md)<br>[A node with a dead disk kept its share of the copies](dead-disk-keeps-its-copies.md)<br>[No alarm said that a volume was gone on every holder](lost-volume-raises-no-alarm.md)<br>[`count(_seq > n)` was refused below the floor](counted-comparison-is-refused.md)<br>[A timestamp could not be compared with a date beyond all timestamps](far-date-refused.md) | Mended | |
-| E6 | [A view of `latest` that is behind is slower than its query](view-far-behind.md) | Mended in part | A view that lacks under a 16th of its table |
+| E6 | [A view of `latest` that is behind is slower than its query](view-far-behind.md) | Mended | |
 | E6 | [A restart waited for a node or an address that had left](restart-waits-for-the-departed.md) | Mended in part | A former `--join` address. Tried and failed. |
-| E6 | [A healthy majority may not serve](majority-does-not-serve.md)<br>[The ledger keeps every dropped name for ever](freed-names-pile-up.md)<br>[Peers that stop reading use up a small node's direct memory](stalled-peers-fill-direct-memory.md) | Tried and failed | The attempts are from before 0.6.0. |
+| E6 | [A healthy majority may not serve](majority-does-not-serve.md)<br>[Peers that stop reading use up a small node's direct memory](stalled-peers-fill-direct-memory.md) | Tried and failed | The attempts are from before 0.6.0. |
 | E6 | [A row that balances those above it is refused as a subtotal](balancing-row-taken-for-a-subtotal.md) | Shown to have no fix | |
 | E6 | [Rows of 8 MB filled the heap of a small node](huge-rows-fill-heap.md)<br>[CASE did not guard a derived table or a view inside a subquery](case-and-derived-tables.md)<br>[A lazy regular expression tried every end](lazy-regex-slow.md)<br>[A group that repeats thousands of times in one match is refused](regex-rounds-fill-the-stack.md)<br>[Catalog queries with arrays that 0.4.0 answered were refused](catalog-arrays-refused.md) | Not reached | The rests that 0.6.0 listed |
-| E7 | [What became of the manual's caveats](../caveats.md)<br>[Loads that overlapped kept a closing, rename or drop waiting for ever](overlapping-loads-starve-a-closing.md) | Mended | |
-| E7 | [Heavy queries are refused with `53000`, where they should wait](heavy-queries-refused.md)<br>[Old times, and spent keys beside a far date, stay on disk for ever](times-and-far-stubs-stay.md) | Not reached | The pages promised more than the code does. |
+| E6 | [The ledger kept every dropped name for ever](freed-names-pile-up.md) | Mended | |
+| E7 | [What became of the manual's caveats](../caveats.md)<br>[Heavy queries were refused with `53000`, where they should wait](heavy-queries-refused.md)<br>[Loads that overlapped kept a closing, rename or drop waiting for ever](overlapping-loads-starve-a-closing.md) | Mended | |
+| E7 | [Spent keys beside a far date stay on disk for ever](times-and-far-stubs-stay.md) | Not reached | The pages promised more than the code does. |
 | F1 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The races were found by reading. None is proved to be the one that struck. |
 | F2 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended | |
 | F3 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The lagging view is held back by a row, and not by a flood. |
@@ -81,7 +82,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A former admin ended another role's connection through a lagging node](revoked-admin-stops-others.md) | Mended | |
 | New | [A swap gave keys other winners, and left views behind](swap-changes-answers.md) | Mended | |
 | New | [R's row names shifted a file's columns](row-names-shift-columns.md) | Mended | Row names that are words, or have no quotes, are a stated limit |
-| New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached is a [stated limit](../../docs/tolerance.md#a-job-that-sleeps-through-two-restores). |
+| New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached is a [stated limit](../../docs/operating/tolerance.md#a-job-that-sleeps-through-two-restores). |
 | New | [A copy decided alone although its siblings were alive](live-copies-passed-over.md) | Mended in part | Time still excuses a minority of copies. No fix. |
 | New | [A topic that was made again is not read while any live broker is unreachable](kafka-remade-topic-waits-for-an-unrelated-broker.md) | Mended in part | No controller and no former leader answers. No fix. |
 | New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended in part | A lost `DROP TABLE`. Not tried. |
@@ -198,8 +199,15 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Materialized views kept the groups of 0.6.0 after the upgrade](views-keep-groups-of-0.6.0.md) | Mended | |
 | New | [A standby that had waited dropped the backup's times](waiting-standby-drops-restored-times.md) | Mended | |
 | New | [Parallel loads of wide rows waited for each other's memory](wide-copies-wait-for-each-other.md) | Mended | |
-| New | [Parallel restores of wide rows end a small node](parallel-restores-fill-the-heap.md) | Not reached | |
-| New | [On a nearly full node, stalled INSERTs hold up other feeds](stalled-inserts-hold-up-a-full-node.md) | Not reached | |
+| New | [Parallel restores of wide rows ended a small node](parallel-restores-fill-the-heap.md) | Mended | |
+| New | [On a nearly full node, stalled INSERTs held up other feeds](stalled-inserts-hold-up-a-full-node.md) | Mended | |
 | New | [A backup to a URL went to a local folder, and let rows expire](backup-to-a-url.md) | Mended | |
 | New | [An old Parquet page was read as all NULL](parquet-page-read-as-nulls.md) | Mended | Such a page is refused. |
 | B5 | [A record of a superseded row was served after a bit of it had flipped](spoiled-supersession-is-served.md) | Mended | |
+| New | [A move back to an earlier store put cold rows out of reach](move-back-strands-cold-rows.md) | Mended | |
+| New | [An upgrade rejected old entries, and deleted their logs](released-fields-waited-for-a-level.md) | Mended | No release had it. |
+| New | [A following job fell far behind on overloaded cores](late-rows-on-four-cores.md) | Mended | R1 is still slower there than in 0.7.0. |
+| New | [A dropped column's values came back in Iceberg, under another name](lake-field-id-given-again.md) | Mended | No release had it. |
+| New | [After a restore, an Iceberg table got keys twice](lake-duplicates-after-restore.md) | Mended | No release had it. |
+
+Seen once and unexplained: [a slow survey after a power loss](slow-survey-after-power-loss.md).

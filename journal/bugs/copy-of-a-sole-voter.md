@@ -30,7 +30,7 @@ A copy that is behind its original is refused at any address. `winnow mark-moved
 
 **Cost.** Without the link, a restart note is swept after an idle week even if its folder exists. A folder notes its path only from its first start under 0.8.0.
 
-What is left is a copy that cannot reach the old folder, which is [a limit](../../docs/tolerance.md#a-sole-voters-copy-on-another-machine).
+What is left is a copy that cannot reach the old folder, which is [a limit](../../docs/operating/tolerance.md#a-sole-voters-copy-on-another-machine).
 
 | Attempt (reasoned, not built) | Result |
 |---|---|

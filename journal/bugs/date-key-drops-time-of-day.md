@@ -8,7 +8,7 @@
 
 **Fix.** The check goes on to where the array is read. A constant with a time of day keeps its text in the plan, in a form that differs from a written cast. Both are refused with `22000`.
 
-**What is no bug.** `$1::text::date` asks for the day, as `ts::date` does, and is the usual way to load days from a text column. [The manual](../../docs/writing.md) now says so.
+**What is no bug.** `$1::text::date` asks for the day, as `ts::date` does, and is the usual way to load days from a text column. [The manual](../../docs/guide/writing.md) now says so.
 
 **Test.** `InsertCastTest.anArrayParametersDatesAreReadExactlyForAKey` and `onlyACastDropsAConstantsTimeOfDayForAKey`.
 

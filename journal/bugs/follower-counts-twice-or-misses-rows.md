@@ -17,6 +17,6 @@ expired rows, so it needs no list of functions. `sys.tables` fixes a block's wat
 **Wrong guess.** That every position below `named_since` is void. A plain rename raises that too, and so does a table's making with rows.
 The first fix also overlooked a view that is pointed at a copy, which its tester (a model) found. And it refused the query of `RETRY REJECTED` once `NAME_rejected` had been made again.
 
-**Tests.** `FollowingJobsTest`, `BackupTest` for the gap, and `AmendmentsPageTest`.
+**Tests.** `FollowingJobsTest`, `BackupTest` for the gap, and `GuideTest`.
 
 **Cost.** A reader that pages through a swapped-in copy by `_seq` is refused like a job, and needs `winnow.check_positions = off`. In a block, `sys.tables` needs a majority.

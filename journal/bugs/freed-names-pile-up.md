@@ -1,4 +1,4 @@
-# Open: the ledger keeps every dropped name for ever
+# The ledger kept every dropped name for ever
 
 **Found by** the tester of the recorded history (a model), by reading.
 
@@ -8,4 +8,6 @@ Only names that are never used again add up.
 **Attempt.** Past 10,000 freed names, the ledger forgot them and recorded the watermark. Any table or view that got a name later, even by a rename, was then refused at earlier watermarks,
 since bounded memory cannot tell which names were used. That takes answers away from users who never met the growth, so it was not kept. The marks could go to the voters' disks, as old times do.
 
-**Test.** `FreedNamesTest`, as a known bug. No heap was filled this way.
+**Fix.** [A filter of the forgotten names](../forgetting-names-and-times.md) tells nearly all new names from them.
+
+**Test.** `FreedNamesTest`. No heap was filled this way.

@@ -15,4 +15,4 @@ To spoil `raw`, so that 0.6.0's retry records an error, would lose the message's
 
 **Cost, and still open.** Until then a bad message of a closed period stops its subscription, as in 0.6.0. It goes on after finalizing.
 
-**Test.** `OldSubscriptionsTest.noRejectedMessageGetsATimeThat060WouldTakeForItsOwn`, which also shows the wait as a known bug.
+**Test.** None now: the wait went [with level 1](../level-1.md), since no node runs beside 0.6.0.

@@ -11,7 +11,7 @@
 
 - Among hexadecimal values a repeated header is still passed over. Joined exports look like that, and no export writes a row so.
 - `Konto,2025` above `x,1` is a row of a table with a text and a number, if neither word names a column. It has just the form of `rent,2025` above `food,350`,
-  a good file without a header. Refusing it would stop every such feed whose first amount happens to lie between 1900 and 2099. The rule is now in `docs/files.md`.
+  a good file without a header. Refusing it would stop every such feed whose first amount happens to lie between 1900 and 2099. The rule is now in `docs/guide/files.md`.
 
 **Cost.** Joined files with plain `bytea` values, and otherwise only text, need their repeated headers removed, as files of only text do.
 

@@ -19,7 +19,7 @@ A time limit on the second answer was not chosen, since a faulty copy may well b
 The wait at first had no end, which [stopped healthy clusters](second-copy-holds-the-watermark.md).
 
 **A lone copy.** While only one copy answered, its verdict was at first committed unchecked, so the times that excuse its siblings decided safety.
-Now it counts only after a [recheck](../../docs/judging.md#when-one-copy-is-left). That had been dismissed, since two passes use the same memory and a duplicate that is called new names no row to compare.
+Now it counts only after a [recheck](../../docs/internals/judging.md#when-one-copy-is-left). That had been dismissed, since two passes use the same memory and a duplicate that is called new names no row to compare.
 But the second pass can read the keys anew, do without the filter and the maxima, and take each key's earliest record, which finds such a duplicate.
 `WrongVerdictTest.aWrongAnswerOfTheOnlyCopy…` and `LoneCopyTest` show it. While a range has one copy, its keys are read and sought twice.
 

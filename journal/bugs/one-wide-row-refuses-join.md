@@ -12,7 +12,7 @@ bytes. A long text that had passed one join was therefore refused at the next.
 
 **Fix.** A row of 512 bytes or more is joined like any other small side. `Vectors.widestRow` counts a dictionary's values.
 
-**Not changed.** A long constant that the query itself names beside many rows still meets the limit in docs/functions.md.
+**Not changed.** A long constant that the query itself names beside many rows still meets the limit in docs/guide/functions.md.
 
 **Test.** `WideJoinsTest.aLongTextStandsBesideEachOfManyRows`, the first two queries and the last. Each failed without the fix.
 

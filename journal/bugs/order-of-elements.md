@@ -11,7 +11,7 @@ which they do not when the sort spills.
 **Fix.** The ordinality of a written array is a constant in each row. Correlated `VALUES` carry their place and are sorted by it, and `Facts.order` knows that a correlated
 row function comes in the order of its numbers. A limit, a lone `row_number() OVER ()`, `string_agg` and `array_agg` follow that order if they read such rows directly.
 
-**Not done.** Only `WITH ORDINALITY` with `ORDER BY` gives a fixed order, as docs/sql.md says. The tester of the tools' fixes (a model) showed where it is still lost without them, as in 0.4.0:
+**Not done.** Only `WITH ORDINALITY` with `ORDER BY` gives a fixed order, as docs/guide/sql.md says. The tester of the tools' fixes (a model) showed where it is still lost without them, as in 0.4.0:
 
 - Beside a join or a subquery. Over 1 million rows, `(SELECT v FROM unnest(ARRAY[a, b, c]) v WHERE v % 10 IN (SELECT x FROM ok) LIMIT 1)` gave a later element for 172,736.
   A sorted subquery loses its order in the same way, even with 3 rows.

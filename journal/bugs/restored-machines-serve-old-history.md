@@ -26,4 +26,4 @@ A model that had not written the argument tried these. They were reasoned, not b
 | Never start unattended when no voter has kept running | **Turns both into a refusal.** Every restart of a single node, and every power cut, then needs an operator who knows whether anything was restored. |
 
 So the argument holds, but on two premises that are choices: nothing outside the machines is asked, and a cluster whose voters are all back starts by itself.
-The manual states it as [a limit](../../docs/tolerance.md#old-images-of-whole-machines).
+The manual states it as [a limit](../../docs/operating/tolerance.md#old-images-of-whole-machines).

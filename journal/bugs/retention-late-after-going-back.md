@@ -15,4 +15,4 @@ Carrying the count on to the last stamp: that is the clocks' word alone.
 **Cost.** As at the first upgrade, slow clocks that are put right just as a leader of 0.6.0 hands over pass for a stop.
 The gap's start is known only to within the time for which the new leader had run since its upgrade. So the rows from that much time after the last count can expire late by as much.
 
-**Test.** `TimeCounterTest.theTimeUnderALeaderThatDoesNotCountIsLikeAStop`, and the two after it.
+**Test.** None now: the check went [with level 1](../level-1.md), since no node follows a leader of 0.6.0.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a program's file with quoted numbers in front needs the delimiter after its header too.
 
-**Tests.** `FileReadingTest.theRowNumbersOfR…` failed before. `rowNamesWithoutQuotes…` holds the limit, which docs/files.md states.
+**Tests.** `FileReadingTest.theRowNumbersOfR…` failed before. `rowNamesWithoutQuotes…` holds the limit, which docs/guide/files.md states.

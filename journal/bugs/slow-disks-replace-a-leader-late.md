@@ -20,8 +20,21 @@ The tester of the ledger fixes (a model) then slowed only one disk of three, to 
 | One survivor's at 300 ms, the leader killed or paused | | 5 to 7 s, in three runs |
 | The same, if the slow one wins and hands over | 9 s | 13 s on busier cores, with the same single hand-over |
 
-**Still open.** No election fails now, but with syncs of 1 s these follow one another: 1 for the old leader's last entry, 6 for the term on candidate and voter, 5 for Ratis's new log file and configuration,
-4 for the new leader's first entries, 4 for the rows' new log, and 4 to store and number them. A write takes 5 to 7 s on such disks without any fault. Below 15 s, Ratis's files and the rows' logs would need fewer syncs. That was not tried.
+**Fewer syncs in a row.** A trace of every sync showed two that could go. Candidate and voter now write their own record of the term while Ratis writes its one, which saves a sync on each.
+And a holder's first log under a new leader no longer syncs the folder of logs first, unless `origins` may now say otherwise of a log that was deleted. That log had taken five syncs, so its append timed out and the writer began again.
+Together, with syncs of 1 s: 26.8 s before, 19.8 and 19.2 s after. The case of one slow survivor was not timed again. Before the release, on 504826cf, writes stood for 20.2 s.
+
+**Still open.** These follow one another. A write takes 3 to 5 s on such disks without any fault.
+
+| Syncs | For | Could go |
+|---|---|---|
+| 4 | The term, on the candidate and then the voter | 2, if votes were asked for before the candidate's record. But nothing may be said in a term that is not durable, and restarts rest on that. |
+| 5 | Ratis's new log file and configuration | 1, by syncing the folder beside the first entry |
+| 4 | The new leader's first entry, and closing and opening the extent | |
+| 4 | `origins`, the new log's name, and its rows | 3, by writing `origins` at each election and the name beside the rows |
+| 2 | Numbers and verdicts | |
+
+The four that are safe to save would still leave just over 15 s, so they were not tried.
 
 **Not chosen.** A new leader that lags could stay for 5 s before it hands over. Writes then stood for 5 and 8 s, too small a gain for another rule. Starting from the time of the log's syncs misses disks that slow down as the leader is lost.
 

@@ -1,6 +1,6 @@
 # Peers that stop reading use up a small node's direct memory
 
-**Open.** The authors of [the bounds on direct memory](../direct-memory.md) (models) listed it as a limit.
+**Partly open.** The authors of [the bounds on direct memory](../direct-memory.md) (models) listed it as a limit.
 
 **How it shows.** A process with the memory of a 300 MB node calls 40 peers that have stopped reading. Within about three seconds it cannot build a frame, whether the requests have 64 KiB, 256 KiB or 1 MiB.
 Messages to other peers can then be lost until the stalled links are closed, after 4 s. Every protocol survives a lost message.
@@ -11,6 +11,9 @@ Messages to other peers can then be lost until the stalled links are closed, aft
 
 It was not kept. It mends only a part. And the allocator counts whole chunks as used, so a fragmented pool might refuse bursts to healthy peers, which was not measured.
 
-**What a fix needs.** A count of the queued bytes of all links, which is asked before a frame is built, and a reserve for the control lane. Answers have to pass through it too.
+**Fix.** The process counts what all links have queued. Past half of direct memory, only a link with an empty queue takes a frame, and only a small one. The control lane has its own count.
+Counting only what the channels had taken still ran out at call 73, since callers outran the channel's thread. So a frame counts from when it is handed over.
 
-**Test.** `StalledPeersTest`, which is expected to fail.
+**Still open.** Meanwhile a large request or answer to a healthy peer is refused too. A peer that has just stopped looks healthy, and one large frame for each is too much. Such frames would have to wait on the heap, under a budget, and go in slices as appends do.
+
+**Test.** `StalledPeersTest`, whose last check is the known bug.

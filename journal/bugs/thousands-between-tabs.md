@@ -8,7 +8,7 @@
 
 **A second fix.** `1.250` beside `980` in one column is refused between any delimiters, also over HTTP (`SeenDecimals`). A program that writes three decimals writes them for all.
 
-**The limit.** A column whose numbers all have three decimals has the bytes of an export of `numeric(10,3)`, which must load again. Refusing whatever shows no mark would refuse every short list of prices. docs/files.md states the rule.
+**The limit.** A column whose numbers all have three decimals has the bytes of an export of `numeric(10,3)`, which must load again. Refusing whatever shows no mark would refuse every short list of prices. docs/guide/files.md states the rule.
 
 **Cost.** A file with such dates, and only numbers such as `1.250` that do mean a fraction, needs `--decimal-mark .`.
 

@@ -1,4 +1,4 @@
-# Open: old times, and spent keys beside a far date, stay on disk for ever
+# Open: spent keys beside a far date stay on disk for ever, as old times did
 
 **Found by** the reviewer of the manual (a model), as [caveat 43](../caveats.md). Weakening ten-years.md was no fix, and is undone.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A stub goes only whole, once its greatest value is spent. Nothing removes a page of times.
 
-**No fix was tried,** since both change formats. A stub's rows are addressed by their places, in exclusion sets and the key index. Times need a first page in the ledger, which voters, drains and backups all respect.
+**Times are [fixed](../forgetting-names-and-times.md),** as `OldTimesTest` shows.
 
-**Tests.** `SpentKeysTest.oneFarDate…` and `OldTimesTest`, as known bugs.
+**No fix was tried for the stubs.** A stub is stretches of its segment's bytes under the segment's checksum, and its rows are addressed by their places. One with fewer keys is a new kind of file,
+which exclusion sets, the key index, volumes, `verify`, backups and the bucket must all learn.
+
+**Test.** `SpentKeysTest.oneFarDate…`, as a known bug.

@@ -22,7 +22,7 @@ and stops whichever comes later. Announcements lie among the incarnations, under
 
 **Cost.** A clone that loses surveys afresh and displaces the winner, so both may wait for an absent voter. Twice a second the note is written three times instead of once.
 
-**[A stated limit](../../docs/tolerance.md#a-running-voter-that-is-resumed-from-saved-memory).** A resumed snapshot of a *running* node can lose entries, with or without a note. To it and to a voter that was cut off, it was merely paused while the third died, and those two must serve.
+**[A stated limit](../../docs/operating/tolerance.md#a-running-voter-that-is-resumed-from-saved-memory).** A resumed snapshot of a *running* node can lose entries, with or without a note. To it and to a voter that was cut off, it was merely paused while the third died, and those two must serve.
 
 In full, let 3 lead and be cut off. In one history 1 is paused, 2 dies, and 1 goes on. In the other 1 is saved, elects 2 and commits with it, 2 dies, and 1 is resumed. 1 and 3 hold the same bytes in both, and when they meet, 3 commits at the same index.
 A model that had not written this entry tried to refute that, by reasoning:

@@ -1,4 +1,4 @@
-# Open in part: a view of `latest` that is behind is slower than its query
+# A view of `latest` that is behind is slower than its query
 
 **Found by** a developer (a model), under [a flood of amendments](../amendments.md).
 
@@ -6,10 +6,12 @@
 
 **Cause.** The keeper computed the missing changes for each reader, in passes that each decode much of the table.
 
-**Fix.** It refuses if it lacks over 100,000 rows and a 16th of the table, by the ledger's counts. The reader then reads the table.
+**First fix.** It refuses if it lacks over 100,000 rows and a 16th of the table, by the ledger's counts. The reader then reads the table.
+Below that share the view could still be the slower way, since the ledger does not know how many new rows are amendments.
 
-**Still open.** Below that share the view can still be the slower way. The ledger does not know how many new rows are amendments, or how scattered.
+**Second fix.** The keeper does know: each long step counts the rows that it takes back. It prices one at 300 scanned rows, and refuses to fill a gap, or to keep a reader waiting, where that passes the table's size.
+The first read of a flood can still be slow, if no step has yet seen it. The view falls behind as before.
 
-**Cost.** After a large load without amendments, the table may be read where the new rows alone would have been quicker.
+**Cost.** After a large load without amendments, the table may be read where the new rows alone would have been quicker. So it may after many amendments that lie close together.
 
-**Test.** `AllAmendedTest.aViewFarBehind…`. Its first part, at 6%, is a known bug.
+**Test.** `AllAmendedTest.aViewFarBehind…`.

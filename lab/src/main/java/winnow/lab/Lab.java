@@ -8,7 +8,6 @@ import winnow.lab.bench.Demo;
 import winnow.lab.oracle.OracleCommand;
 import winnow.lab.promises.Promises;
 import winnow.lab.storm.StormCommand;
-import winnow.sim.Simulate;
 import winnow.tools.cli.LocalPaths;
 
 /** The commands that measure and test Winnow. */

@@ -1,7 +1,10 @@
 package winnow.sim;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -28,12 +31,14 @@ final class Clients {
   private static final int MAX_ROWS = 30;
   private static final int RESEND_ODDS = 3;
   private static final int FEEDS = 4;
+  private static final int EAGER_WRITES = 12;
 
   private final World world;
   private final Requests requests;
   private final SplittableRandom random;
   private final Table table;
   private final Truth truth = new Truth();
+  private final Map<Long, Long> segmentByEnd = new HashMap<>();
   private long nextKey;
   private long highestWatermark;
 
@@ -49,9 +54,31 @@ final class Clients {
             .consensus()
             .commit(new CatalogCommand.CreateTable(keyType.toString(), fields, List.of(0)));
     this.table = Objects.requireNonNull(world.consensus().state().catalog().table(id));
+    world.consensus().observe((_, state) -> noteSegments(state));
+  }
+
+  private void noteSegments(LedgerState state) {
+    state.extents().frozenOf(table.id()).forEach((id, one) -> segmentByEnd.put(one.endSeq(), id));
+  }
+
+  /** A new feed sends some statements, each as soon as the last is acknowledged. */
+  void writeEagerly(SimNode node) {
+    writeInTurn(node, node.host(), random.nextLong(FEEDS, Long.MAX_VALUE), EAGER_WRITES);
+  }
+
+  private void writeInTurn(SimNode node, SimHost process, long feed, int left) {
+    if (left > 0 && process.isAlive() && node.isResponsive()) {
+      var _ =
+          write(node, feed)
+              .thenRun(() -> world.after(0, () -> writeInTurn(node, process, feed, left - 1)));
+    }
   }
 
   CompletableFuture<Long> write(SimNode node) {
+    return write(node, random.nextInt(FEEDS));
+  }
+
+  private CompletableFuture<Long> write(SimNode node, long feed) {
     long[] keys = new long[1 + random.nextInt(MAX_ROWS)];
     for (int i = 0; i < keys.length; i++) {
       keys[i] = random.nextInt(RESEND_ODDS) == 0 ? knownKey() : nextKey++;
@@ -61,7 +88,6 @@ final class Clients {
         Batch.of(
             keyColumn(keys), LongColumn.of(LongStream.range(first, first + keys.length).toArray()));
     Services data = requests.on(node);
-    long feed = random.nextInt(FEEDS);
     CompletableFuture<Long> acknowledgement =
         node.ledger()
             .await(state -> state.index() >= table.id(), 1_000)
@@ -77,13 +103,18 @@ final class Clients {
         node,
         acknowledgement,
         end -> {
-          if (node.ledger().state().extents().frozenOf(table.id()).values().stream()
-              .anyMatch(segment -> segment.endSeq() == end)) {
+          if (knowsSegmentEndingAt(node.ledger().state(), end)) {
             truth.acknowledgedBelow(first, keys.length, end);
           } else {
             truth.acknowledged(first, keys.length, end);
           }
         });
+  }
+
+  /** In the state itself, or in a volume to which it has moved since. */
+  private boolean knowsSegmentEndingAt(LedgerState state, long endSeq) {
+    Long id = segmentByEnd.get(endSeq);
+    return id != null && !state.extents().unfrozen().containsKey(id);
   }
 
   /** One of the ways to read, at the current watermark or an earlier one. */
@@ -117,6 +148,34 @@ final class Clients {
                       truth.sawWinners(watermark, rowsOf(batches));
                     }
                   });
+            });
+  }
+
+  Table table() {
+    return table;
+  }
+
+  Truth truth() {
+    return truth;
+  }
+
+  /** The winners between two numbers, in order, with the table's columns and then the number. */
+  CompletableFuture<Batch> winners(Services data, LedgerState state, long from, long to) {
+    Plan.Scan scan =
+        new Plan.Scan(table, Plan.Mode.WINNERS, List.of(Plan.Scan.SEQ, 0, 1), Expr.Literal.TRUE);
+    return data.reads()
+        .readAll(state, to, scan)
+        .thenApply(
+            batches -> {
+              List<Truth.Row> rows =
+                  rowsOf(batches).stream()
+                      .filter(row -> row.seq() >= from)
+                      .sorted(Comparator.comparingLong(Truth.Row::seq))
+                      .toList();
+              return Batch.of(
+                  keyColumn(rows.stream().mapToLong(Truth.Row::key).toArray()),
+                  LongColumn.of(rows.stream().mapToLong(Truth.Row::serial).toArray()),
+                  LongColumn.of(rows.stream().mapToLong(Truth.Row::seq).toArray()));
             });
   }
 

@@ -30,7 +30,7 @@ import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.rows.ingest.KeyMinima;
@@ -151,7 +151,7 @@ final class ClosingClients {
   }
 
   private CatalogCommand expiry() {
-    return new LifetimeCommand.Expire(table.id(), seenUntil, RowFloor.NONE.expired());
+    return new LifetimeCommand.Expire(table.id(), seenUntil, ExpiryBound.NONE.expired());
   }
 
   private static CatalogCommit commit(CatalogCommand... steps) {
@@ -253,7 +253,7 @@ final class ClosingClients {
   private CompletableFuture<?> lookUp(SimNode node) {
     LedgerState state = node.ledger().state();
     long watermark = Math.max(0, state.watermark() - random.nextInt(300));
-    RowFloor floor = state.catalog().floorOf(table.id());
+    ExpiryBound floor = state.catalog().floorOf(table.id());
     if (watermark == 0 || !floor.isWholeAt(watermark)) {
       return CompletableFuture.completedFuture(false);
     }

@@ -41,6 +41,7 @@ public final class Consensus {
   private LedgerState state = LedgerState.EMPTY;
   private @Nullable SimNode leader;
   private long leadership;
+  private boolean marksReturns;
   private int leaderlessWatches;
   private long silenceMillis = SILENT_WATCHES * WATCH_MILLIS;
   private @Nullable Cluster votersOf;
@@ -188,13 +189,18 @@ public final class Consensus {
   }
 
   private void handOverIfLagging(SimNode current) {
-    if (state.cluster().lags(current.id())) {
+    if (state.cluster().isSlow(current.id())) {
       leader =
           voters().stream()
               .filter(voter -> !state.cluster().lags(voter.id()) && hasMajority(voter))
               .findFirst()
               .orElse(current);
     }
+  }
+
+  /** Marks members that come back as restarting. Only {@link Services} take that mark away. */
+  void markReturns() {
+    marksReturns = true;
   }
 
   /** Sets how long a member is silent before it is marked down. */
@@ -222,7 +228,9 @@ public final class Consensus {
       int watches = heard ? 0 : silence.getOrDefault(member.id(), 0) + 1;
       silence.put(member.id(), watches);
       if (member.up() ? watches * WATCH_MILLIS >= silenceMillis : heard) {
-        commit(new MemberCommand.SetUp(member.id(), heard));
+        var change = new MemberCommand.SetUp(member.id(), heard);
+        (marksReturns ? change.entries(state.cluster(), current.id()) : List.of(change))
+            .forEach(this::commit);
       }
     }
   }

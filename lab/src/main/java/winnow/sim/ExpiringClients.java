@@ -26,7 +26,8 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.Storage;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.rows.ingest.RowWrite;
@@ -67,8 +68,8 @@ final class ExpiringClients {
   }
 
   private void noteFloor(LedgerState state) {
-    RowFloor floor = state.catalog().floorOf(table.id());
-    for (RowFloor.Step step : floor.steps()) {
+    ExpiryBound floor = state.catalog().floorOf(table.id());
+    for (ExpiryBound.Step step : floor.steps()) {
       long before = floors.lastEntry().getValue();
       Invariant.FLOOR_TAKES_A_NUMBER.check(
           floors.putIfAbsent(step.since(), step.seq()) != null
@@ -88,7 +89,7 @@ final class ExpiringClients {
             .limit(1 + random.nextInt(MAX_ROWS))
             .toArray();
     long seq = Math.max(0, node.ledger().state().watermark() - random.nextInt(300));
-    var expire = new LifetimeCommand.Expire(table.id(), seq, RowFloor.NONE.expired());
+    var expire = new LifetimeCommand.Expire(table.id(), seq, ExpiryBound.NONE.expired());
     CatalogCommit changes =
         new CatalogCommit(List.of(new CatalogCommit.Step(expire, null)), List.of());
     var _ = write(node, keys, random.nextInt(EXPIRY_ODDS) == 0 ? changes : null);
@@ -123,12 +124,12 @@ final class ExpiringClients {
             node,
             modes.get(random.nextInt(modes.size())),
             random.nextBoolean() ? 0 : random.nextInt(500));
-    long freed = freed();
+    long bound = Storage.stubsIn(world.consensus().state(), table.id());
     forEachSegment(
         node,
         (segment, endSeq) ->
             Invariant.FILES_OUTLAST_THEIR_ROWS.check(
-                !segment.isStub() || endSeq <= freed, () -> node + " has a stub up to " + endSeq));
+                !segment.isStub() || endSeq <= bound, () -> node + " has a stub up to " + endSeq));
   }
 
   /** Reads so many numbers before the watermark. */

@@ -32,7 +32,7 @@ enum Invariant {
   FLOOR_TAKES_A_NUMBER,
   /** An answered read has exactly the rows from the floor that held at its watermark. */
   READS_START_AT_THEIR_FLOOR,
-  /** No segment becomes a stub before the ledger has freed all its rows. */
+  /** No segment becomes a stub before the ledger has freed all its rows, or made them cold. */
   FILES_OUTLAST_THEIR_ROWS,
   /** Each acknowledged row leaves its key, number and verdict when it expires. */
   KEYS_OUTLAST_THEIR_ROWS,
@@ -44,6 +44,27 @@ enum Invariant {
   PROJECTION_EQUALS_SCAN,
   /** Once faults end, every keeper of a projection answers. */
   KEEPERS_RECOVER,
+  /**
+   * A recorded checkpoint has every row below its watermark with its number and verdict, and whole
+   * unless it had expired. If the store has spoilt an object since, it may be refused instead.
+   */
+  CHECKPOINT_IS_WHOLE,
+  /**
+   * Where cold rows are read, the store has the whole segment of each stub whose rows have not
+   * expired, unless it has spoilt that object itself.
+   */
+  COLD_ROWS_ARE_IN_THE_BUCKET,
+  /** Once faults end, the bucket catches up, and no holder keeps cold rows. */
+  BACKUP_RECOVERS,
+  /**
+   * After each commit, a sink's target has exactly the winners below the position that it stores. A
+   * topic has them in order, and a snapshot has those below its own watermark.
+   */
+  SINK_WRITES_EACH_WINNER_ONCE,
+  /** No file of an Iceberg table is written twice, but for its hint. */
+  SNAPSHOTS_NEVER_CHANGE,
+  /** No sink stops while its target loses nothing, and once faults end its readers get all rows. */
+  SINKS_RECOVER,
   /** No committed verdict is ever outvoted. */
   NO_ALARM,
   /** Clients see only errors that say what to do. */

@@ -27,19 +27,19 @@ import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
-import winnow.cluster.ledger.catalog.RowFloor;
-import winnow.query.engine.kept.GroupKeepers;
-import winnow.query.engine.kept.GroupMessages;
-import winnow.query.engine.kept.GroupServer;
-import winnow.query.engine.kept.KeptAggregate;
-import winnow.query.engine.kept.KeptLayout;
-import winnow.query.engine.kept.ViewLayouts;
-import winnow.query.engine.kept.WantedGroups;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.projection.GroupKeepers;
+import winnow.query.projection.GroupMessages;
+import winnow.query.projection.GroupServer;
+import winnow.query.projection.KeptAggregate;
+import winnow.query.projection.KeptLayout;
+import winnow.query.projection.Projections;
+import winnow.query.projection.WantedGroups;
 import winnow.query.read.Fragment;
 import winnow.rows.ingest.RowWrite;
 
@@ -53,15 +53,16 @@ final class ProjectingClients {
   private static final int ZERO_ODDS = 1500;
   private static final int DIVIDEND = 1000;
   private static final long CALL_MILLIS = 15_000;
-  private static final Expr LOT = new Expr.Ref(4, Type.INT8);
+  private static final Expr PLACEMENT_GROUP = new Expr.Ref(4, Type.INT8);
   private static final Expr AMOUNT = new Expr.Ref(5, Type.INT4);
 
   /**
-   * Of each lot, or of all rows: how many there are, and the sum and the least of a value.
+   * Of each placement group, or of all rows: how many there are, and the sum and the least of a
+   * value.
    *
    * @param divides whether the value is a quotient, which fails on an amount of 0
    */
-  private record Shape(Plan.Mode mode, boolean byLot, boolean divides, int slices) {}
+  private record Shape(Plan.Mode mode, boolean byPlacementGroup, boolean divides, int slices) {}
 
   private record Totals(long rows, long sum, long least) {
     Totals plus(Totals other) {
@@ -81,8 +82,8 @@ final class ProjectingClients {
   private final Requests requests;
   private final SplittableRandom random;
   private final Table table;
-  private final List<ViewLayouts.Entry> projections;
-  private final int lots;
+  private final List<Projections.Entry> projections;
+  private final int placementGroups;
   private final boolean expires;
   private long nextId = 1;
 
@@ -90,7 +91,7 @@ final class ProjectingClients {
     this.world = requests.world();
     this.requests = requests;
     this.random = world.random().split();
-    lots = random.nextBoolean() ? 7 : 3000;
+    placementGroups = random.nextBoolean() ? 7 : 3000;
     expires = random.nextInt(4) > 0;
     List<Field> fields =
         List.of(
@@ -109,7 +110,7 @@ final class ProjectingClients {
     projections = IntStream.range(0, SHAPES.size()).mapToObj(this::projection).toList();
   }
 
-  private ViewLayouts.Entry projection(int id) {
+  private Projections.Entry projection(int id) {
     Shape shape = SHAPES.get(id);
     Expr value =
         shape.divides
@@ -120,17 +121,17 @@ final class ProjectingClients {
             table.id(),
             shape.mode,
             List.of(),
-            shape.byLot ? List.of(LOT) : List.of(),
+            shape.byPlacementGroup ? List.of(PLACEMENT_GROUP) : List.of(),
             List.of(
                 Typing.aggregate("count"),
                 Typing.aggregate("sum", value),
                 Typing.aggregate("min", value)));
-    return new ViewLayouts.Entry(id, new KeptLayout(id, aggregate, "UTC"), shape.slices);
+    return new Projections.Entry(id, new KeptLayout(id, aggregate, "UTC"), shape.slices);
   }
 
   /** Starts a process's keeper. */
   void keepOn(Host host, Ledger ledger, Services services) {
-    Map<Long, List<ViewLayouts.Entry>> all = Map.of(table.id(), projections);
+    Map<Long, List<Projections.Entry>> all = Map.of(table.id(), projections);
     GroupServer.start(
         host,
         ledger,
@@ -148,7 +149,7 @@ final class ProjectingClients {
             column(count, () -> random.nextBoolean() ? nextId++ : knownId()),
             column(count, () -> random.nextInt(5)),
             column(count, () -> random.nextInt(8) == 0 ? 1 : 0),
-            column(count, () -> random.nextInt(lots)),
+            column(count, () -> random.nextInt(placementGroups)),
             column(count, () -> random.nextInt(ZERO_ODDS) == 0 ? 0 : random.nextInt(1, 20)));
     RowWrite write =
         new RowWrite(
@@ -177,7 +178,7 @@ final class ProjectingClients {
       return null;
     }
     long seq = random.nextLong(node.ledger().state().watermark() + 1);
-    var expire = new LifetimeCommand.Expire(table.id(), seq, RowFloor.NONE.expired());
+    var expire = new LifetimeCommand.Expire(table.id(), seq, ExpiryBound.NONE.expired());
     return new CatalogCommit(List.of(new CatalogCommit.Step(expire, null)), List.of());
   }
 
@@ -215,7 +216,7 @@ final class ProjectingClients {
       Host host,
       LedgerState state,
       long watermark,
-      ViewLayouts.Entry projection,
+      Projections.Entry projection,
       int rank,
       int slice,
       List<Batch> groups) {
@@ -223,7 +224,8 @@ final class ProjectingClients {
       return CompletableFuture.completedFuture(groups);
     }
     KeptLayout layout = projection.layout();
-    List<Integer> keepers = GroupKeepers.of(state.cluster(), layout.shown().table(), slice);
+    List<Integer> keepers =
+        GroupKeepers.of(state.cluster(), layout.shown().table(), slice, projection.slices());
     int keeper = keepers.isEmpty() ? 1 : keepers.get(rank % keepers.size());
     GroupMessages.Open open =
         new GroupMessages.Open(
@@ -233,7 +235,8 @@ final class ProjectingClients {
             Fragment.of(
                 new Plan.Input(0, layout.types()),
                 new Bindings(Bindings.NONE.arguments(), watermark, "UTC", 0, 0, Map.of())),
-            16 << 10);
+            16 << 10,
+            0);
     return host.network()
         .call(keeper, open, CALL_MILLIS)
         .thenCompose(
@@ -271,20 +274,21 @@ final class ProjectingClients {
           Invariant.PROJECTION_EQUALS_SCAN.check(
               !shape.divides || row[1] != 0, () -> shape + " hid an error at " + watermark);
           long value = shape.divides ? DIVIDEND / row[1] : row[1];
-          expected.merge(shape.byLot ? row[0] : 0, new Totals(1, value, value), Totals::plus);
+          expected.merge(
+              shape.byPlacementGroup ? row[0] : 0, new Totals(1, value, value), Totals::plus);
         });
     Map<Long, Totals> kept = new HashMap<>();
-    // A stored row of the latest has its lot, its least, and then its count and sum.
+    // A stored row of the latest has its placement group, its least, and then its count and sum.
     forEachRow(
         groups,
         row -> {
-          long[] rest = Arrays.copyOfRange(row, shape.byLot ? 2 : 1, row.length);
+          long[] rest = Arrays.copyOfRange(row, shape.byPlacementGroup ? 2 : 1, row.length);
           Totals totals =
               shape.mode == Plan.Mode.LATEST
                   ? new Totals(rest[1], rest[2], rest[0])
                   : new Totals(rest[0], rest[1], rest[2]);
-          if (shape.byLot || totals.rows != 0) {
-            kept.merge(shape.byLot ? row[1] : 0, totals, Totals::plus);
+          if (shape.byPlacementGroup || totals.rows != 0) {
+            kept.merge(shape.byPlacementGroup ? row[1] : 0, totals, Totals::plus);
           }
         });
     Invariant.PROJECTION_EQUALS_SCAN.check(

@@ -15,9 +15,9 @@ import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
-import winnow.query.read.Read;
 import winnow.query.read.ReadPlan;
 import winnow.query.read.RowFetch;
+import winnow.query.read.ScanCoordinator;
 import winnow.verdict.shard.KeyLookup;
 
 /** Reads of a table of distinct numbers, made as a query makes them. */
@@ -79,7 +79,7 @@ record ScaleReaders(Table table) {
         .thenCompose(read -> sum(read, 0).whenComplete((_, _) -> read.close()));
   }
 
-  private static CompletableFuture<Long> sum(Read read, long sofar) {
+  private static CompletableFuture<Long> sum(ScanCoordinator read, long sofar) {
     return read.next()
         .thenCompose(
             page ->

@@ -37,6 +37,7 @@ final class ScaleRun {
   private static final int FEEDS = 200;
   private static final int FEED_GAP_MILLIS = 100;
   private static final int LARGEST_STATEMENT_ROWS = 255;
+  private static final int BURST_STATEMENT_ROWS = 75;
   private static final int EXTENT_ROWS = 10_000;
   private static final int LOOK_UP_GAP_MILLIS = 28;
   private static final int REPORT_GAP_MILLIS = 200;
@@ -49,11 +50,12 @@ final class ScaleRun {
 
   private final Map<SimHost, Services> services = new HashMap<>();
   private final ArrayDeque<Acknowledged> unreadable = new ArrayDeque<>();
-  private final Histogram toAcknowledge = new Histogram(3);
+  final Histogram toAcknowledge = new Histogram(3);
   final Histogram toReadable = new Histogram(3);
   private final List<Long> readableKeys = new ArrayList<>();
   final Histogram lookUps = new Histogram(3);
   final Histogram reports = new Histogram(3);
+  private final Set<SimNode> avoided = new HashSet<>();
   private final SplittableRandom random;
   final World world;
   private final Table table;
@@ -62,6 +64,7 @@ final class ScaleRun {
   /** The longest that the watermark has stood since the feeds began. */
   long standstillMillis;
 
+  private boolean bursting;
   private long movedMillis;
   private long watermark;
 
@@ -77,6 +80,7 @@ final class ScaleRun {
             seed,
             new Settings(all),
             (host, ledger) -> services.put(host, Services.start(host, ledger)));
+    world.consensus().markReturns();
     world.addNodes(nodes);
     Consensus ledger = world.consensus();
     do {
@@ -122,6 +126,18 @@ final class ScaleRun {
     toReadable.reset();
     lookUp();
     report();
+  }
+
+  /** Runs the workload's burst, in which even feeds send ten times the rows. */
+  void burst(long millis) {
+    bursting = true;
+    world.runFor(millis);
+    bursting = false;
+  }
+
+  /** Moves the feeds and readers off these nodes, so that the figures are those of the others. */
+  void keepOff(List<SimNode> nodes) {
+    avoided.addAll(nodes);
   }
 
   /** Gives each node one core, on which work takes from once to three times this long. */
@@ -217,13 +233,14 @@ final class ScaleRun {
   /** A feed whose node is killed goes on through the next. */
   private void write(int feed, int position) {
     SimNode node = world.nodes().get(position % world.nodes().size());
-    if (!node.isRunning()) {
+    if (!node.isRunning() || avoided.contains(node)) {
       write(feed, position + 1);
       return;
     }
     world.after(random.nextInt(2 * FEED_GAP_MILLIS), () -> write(feed, position));
     long sentMillis = world.nowMillis();
-    long[] keys = random.longs(Math.max(1, LARGEST_STATEMENT_ROWS / (feed + 1))).toArray();
+    int rows = bursting ? BURST_STATEMENT_ROWS : Math.max(1, LARGEST_STATEMENT_ROWS / (feed + 1));
+    long[] keys = random.longs(rows).toArray();
     servicesOf(node)
         .ingest()
         .write(feed, table, Batch.of(LongColumn.of(keys)))
@@ -278,7 +295,10 @@ final class ScaleRun {
   }
 
   private SimNode anyNode() {
-    List<SimNode> awake = world.nodes().stream().filter(SimNode::isResponsive).toList();
+    List<SimNode> awake =
+        world.nodes().stream()
+            .filter(node -> node.isResponsive() && !avoided.contains(node))
+            .toList();
     return awake.get(random.nextInt(awake.size()));
   }
 

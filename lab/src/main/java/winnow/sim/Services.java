@@ -5,8 +5,9 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.RunningReads;
 import winnow.node.Activation;
 import winnow.node.DataPath;
+import winnow.node.RestartMark;
 import winnow.query.exec.Workspace;
-import winnow.query.read.Reads;
+import winnow.query.read.ReadService;
 import winnow.query.schedule.ReaderCores;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.repair.Repair;
@@ -18,26 +19,29 @@ record Services(
     KeyLookup lookup,
     Repair repair,
     RunningReads running,
-    Reads reads,
-    Workspace workspace) {
+    ReadService reads,
+    Workspace workspace,
+    DataPath data) {
   static Services start(Host host, Ledger ledger) {
     DataPath data = DataPath.start(host, ledger);
     RunningReads running = new RunningReads();
     running.serve(host.network());
     Activation.start(host, ledger, data.disk()::works);
+    RestartMark.start(host, ledger, data.stock());
     Workspace workspace = new Workspace(host);
     return new Services(
         data.ingest(),
         data.lookup(),
         data.repair(),
         running,
-        Reads.start(
+        ReadService.start(
             data.host(),
             ledger,
             data.store(),
             data.lookup(),
             workspace,
             new ReaderCores(host, ledger)),
-        workspace);
+        workspace,
+        data);
   }
 }

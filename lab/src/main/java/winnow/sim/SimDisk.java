@@ -13,8 +13,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 
 /** A disk in memory that keeps only what {@link Disk} promises when the power goes. */
@@ -65,6 +67,7 @@ public final class SimDisk {
   private boolean full;
   private LongSupplier freeBytes = () -> 1L << 40;
   private boolean failingSyncs;
+  private Consumer<ByteBuffer> badMemory = _ -> {};
 
   public SimDisk(SplittableRandom random) {
     this.random = random;
@@ -104,6 +107,11 @@ public final class SimDisk {
 
   public void setFailingSyncs(boolean failing) {
     failingSyncs = failing;
+  }
+
+  /** Lets a fault change what each read has brought into memory, and not the file. */
+  public void setBadMemory(Consumer<ByteBuffer> fault) {
+    badMemory = fault;
   }
 
   boolean isFailing() {
@@ -223,11 +231,11 @@ public final class SimDisk {
     }
 
     @Override
-    public DiskFile create(String name) {
+    public DiskFile create(String name, DiskClaim claim) {
       beforeChange();
       failIf(full, "No space left on device");
       files.put(name, new Content());
-      return open(name);
+      return claim.guard(open(name));
     }
 
     @Override
@@ -312,7 +320,9 @@ public final class SimDisk {
       failIf(
           position <= content.unreadable && content.unreadable < position + into.remaining(),
           "Input/output error");
+      ByteBuffer filled = into.slice();
       into.put(content.bytes, (int) position, into.remaining());
+      badMemory.accept(filled);
     }
 
     @Override

@@ -1,11 +1,14 @@
 package winnow.sim;
 
+import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Settings;
@@ -22,6 +25,7 @@ public final class SimHost implements Host {
   private final int id;
   private final SplittableRandom random;
   private final Disk disk;
+  private final Supplier<DiskRoom> room = Suppliers.memoize(() -> DiskRoom.of(disk(), settings()));
   private final SimNetwork network;
   private final MeterRegistry meters = new CompositeMeterRegistry();
   private final long startMillis;
@@ -82,6 +86,11 @@ public final class SimHost implements Host {
   @Override
   public SimNetwork network() {
     return network;
+  }
+
+  @Override
+  public DiskRoom room() {
+    return room.get();
   }
 
   @Override

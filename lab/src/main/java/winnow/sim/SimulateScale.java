@@ -23,7 +23,7 @@ import winnow.query.read.ReadPlan;
     name = "scale",
     description = "Simulates rounds on many nodes, and sizes the ledger for many rows.",
     footer = {"%nExample:", "  winnow simulate scale --nodes 2000 --billions 400"})
-final class SimulateScale implements Runnable {
+public final class SimulateScale implements Runnable {
   private static final int SEGMENT_ROWS = 1_000_000;
   private static final int PLANS_TIMED = 20;
 

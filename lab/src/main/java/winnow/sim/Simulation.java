@@ -19,7 +19,7 @@ import winnow.rows.repair.Redundancy;
 import winnow.verdict.shard.RangePlacement;
 
 /** One seed's run: clients and faults for a while, then calm, in which the cluster must recover. */
-final class Simulation {
+public final class Simulation {
   /** From this seed on, nearly all segments leave the ledger's state. */
   static final long FIRST_ARCHIVING_SEED = 1_000_000;
 
@@ -35,13 +35,26 @@ final class Simulation {
    */
   static final long FIRST_AMENDING_SEED = 500_000;
 
+  /** In each million of seeds, from this one to the half, a table has sinks. */
+  static final long FIRST_SINKING_SEED = 250_000;
+
   /** From this seed on, a table with projections takes the place of those two. */
   static final long FIRST_PROJECTING_SEED = 3_000_000;
 
+  /**
+   * From this seed on, the tables that expire and close are back, and all go to a faulty bucket.
+   */
+  static final long FIRST_BACKING_UP_SEED = 4_000_000;
+
+  /**
+   * From this seed on, all those tables' rows go cold, and the cluster moves from store to store.
+   */
+  static final long FIRST_COOLING_SEED = 4_500_000;
+
   private static final long STORM_MILLIS = 6_000;
 
-  /** Long enough for recent runs to become files. */
-  private static final long PROJECTING_STORM_MILLIS = 15_000;
+  /** Long enough for recent runs to become files, and for many checkpoints. */
+  private static final long LONG_STORM_MILLIS = 15_000;
 
   private static final long LAST_FAULT_ENDS_MILLIS = 6_000;
   private static final long RECOVERY_MILLIS = 120_000;
@@ -50,22 +63,28 @@ final class Simulation {
   private final Map<String, Integer> outcomes = new TreeMap<>();
   private final SplittableRandom random;
   private final World world;
+  private final Requests requests;
   private final List<Clients> tables;
   private final @Nullable ExpiringClients expiring;
   private final @Nullable ClosingClients closing;
   private final @Nullable AmendingClients amending;
   private @Nullable ProjectingClients projecting;
+  private final @Nullable BackupClients backups;
+  private final @Nullable ColdTables cold;
+  private @Nullable SinkClients sinks;
   private boolean storming = true;
 
-  Simulation(long seed) {
+  public Simulation(long seed) {
     this(seed, 0);
   }
 
   /** With 0 nodes the seed chooses a small cluster. */
-  Simulation(long seed, int nodes) {
+  public Simulation(long seed, int nodes) {
     random = new SplittableRandom(seed);
     world = new World(random.nextLong(), settings(seed), this::startServices);
-    Requests requests = new Requests(world, services, outcomes);
+    backups = seed >= FIRST_BACKING_UP_SEED ? new BackupClients(world, outcomes) : null;
+    requests = new Requests(world, services, outcomes);
+    world.consensus().markReturns();
     world.addNodes(nodes > 0 ? nodes : oneOf(1, 2, 3, 3, 3, 4, 5, 5, 5, 7));
     world.consensus().observe((_, state) -> checkNoAlarm(state));
     tables = List.of(new Clients(requests, Type.TEXT), new Clients(requests, Type.INT8));
@@ -73,13 +92,23 @@ final class Simulation {
         seed < FIRST_EXPIRING_SEED && seed % FIRST_ARCHIVING_SEED >= FIRST_AMENDING_SEED
             ? new AmendingClients(requests)
             : null;
-    boolean projects = seed >= FIRST_PROJECTING_SEED;
+    boolean projects = seed >= FIRST_PROJECTING_SEED && backups == null;
     expiring = seed >= FIRST_EXPIRING_SEED && !projects ? new ExpiringClients(requests) : null;
     closing = seed >= FIRST_CLOSING_SEED && !projects ? new ClosingClients(requests) : null;
+    cold =
+        backups != null && seed >= FIRST_COOLING_SEED
+            ? new ColdTables(world, backups, outcomes)
+            : null;
     if (projects) {
       projecting = new ProjectingClients(requests);
       for (SimNode node : world.nodes()) {
         projecting.keepOn(node.host(), node.ledger(), requests.on(node));
+      }
+    }
+    if (seed % FIRST_ARCHIVING_SEED / FIRST_SINKING_SEED == 1) {
+      sinks = new SinkClients(requests, anyTable());
+      for (SimNode node : world.nodes()) {
+        sinks.startOn(node.host(), node.ledger(), requests.on(node));
       }
     }
   }
@@ -87,15 +116,35 @@ final class Simulation {
   private void startServices(SimHost host, Ledger ledger) {
     Services started = Services.start(host, ledger);
     services.put(host, started);
+    if (backups != null) {
+      backups.startOn(host, ledger, started);
+    }
     if (projecting != null) {
       projecting.keepOn(host, ledger, started);
+    }
+    if (sinks != null) {
+      sinks.startOn(host, ledger, started);
     }
   }
 
   /** Throws AssertionError if an invariant breaks. Otherwise counts what happened. */
-  Map<String, Integer> run() {
+  public Map<String, Integer> run() {
+    try {
+      storm();
+      review();
+    } finally {
+      if (sinks != null) {
+        sinks.close();
+      }
+    }
+    outcomes.put("events", (int) world.events());
+    return outcomes;
+  }
+
+  private void storm() {
     Nemesis nemesis = new Nemesis(world, outcomes);
     repeat(oneOf(20, 60), node -> anyTable().write(node));
+    repeat(500, node -> anyTable().writeEagerly(node));
     repeat(200, node -> anyTable().read(node));
     repeat(oneOf(300, 1_000, 2_000), _ -> nemesis.strike());
     if (expiring != null) {
@@ -115,17 +164,50 @@ final class Simulation {
       repeat(oneOf(30, 100, 4_000), projecting::read);
       repeat(oneOf(1_000, 10_000), projecting::harmKeeper);
     }
-    world.runFor(projecting == null ? STORM_MILLIS : PROJECTING_STORM_MILLIS);
+    if (backups != null) {
+      backups.begin(oneOf(0, 3_000), oneOf(0, 10, 40));
+      repeat(oneOf(2_000, 20_000), _ -> backups.harmStore());
+    }
+    if (backups != null && cold != null) {
+      repeat(1_000, cold::check);
+      repeat(oneOf(10_000, 100_000), _ -> backups.move(oneOf(0, 10, 40)));
+    }
+    SinkClients sinking = sinks;
+    if (sinking != null) {
+      sinking.begin(oneOf(0, 20, 60), oneOf(0, 15, 60));
+      repeat(oneOf(2_000, 10_000), _ -> sinking.meddle());
+    }
+    boolean isLong = projecting != null || backups != null || sinking != null;
+    world.runFor(isLong ? LONG_STORM_MILLIS : STORM_MILLIS);
     storming = false;
+    if (sinking != null) {
+      sinking.relent();
+    }
     world.runFor(LAST_FAULT_ENDS_MILLIS);
     nemesis.relent();
+    if (backups != null && cold != null) {
+      backups.mend();
+    }
+  }
+
+  private void review() {
     recover();
     tables.forEach(Clients::review);
+    if (sinks != null) {
+      await(sinks::behind, Invariant.SINKS_RECOVER);
+      sinks.review();
+    }
+    if (backups != null) {
+      reviewBackups(backups);
+    }
     if (expiring != null) {
       resendAfterLosingTheIndex(expiring);
     }
     if (closing != null) {
       closeAndExpireAll(closing);
+    }
+    if (backups != null) {
+      reviewBackups(backups);
     }
     if (amending != null) {
       reviewLatest(amending);
@@ -135,8 +217,18 @@ final class Simulation {
     if (projecting != null) {
       await(projecting::unanswered, Invariant.KEEPERS_RECOVER);
     }
-    outcomes.put("events", (int) world.events());
-    return outcomes;
+  }
+
+  private void reviewBackups(BackupClients clients) {
+    clients.relent();
+    await(clients::behind, Invariant.BACKUP_RECOVERS);
+    if (cold != null) {
+      await(cold::uncut, Invariant.BACKUP_RECOVERS);
+      world.nodes().forEach(cold::check);
+    }
+    SimNode node = world.nodes().getFirst();
+    succeed("a read of all tables", clients.scanAll(node, requests.on(node)));
+    clients.review();
   }
 
   private void closeAndExpireAll(ClosingClients clients) {
@@ -276,6 +368,12 @@ final class Simulation {
     }
     if (seed >= FIRST_PROJECTING_SEED) {
       texts.put("projection.runRows", String.valueOf(oneOf(400, 4_000, 4 << 20)));
+    }
+    if (seed >= FIRST_BACKING_UP_SEED) {
+      texts.put("storage.checkpointMillis", String.valueOf(oneOf(200, 2_000)));
+    }
+    if (seed >= FIRST_COOLING_SEED) {
+      texts.put("storage.cacheBytes", String.valueOf(oneOf(0, 20_000, 1 << 30)));
     }
     return new Settings(texts);
   }

@@ -116,6 +116,18 @@ final class Truth {
     statements.forEach(statement -> review(statement, seqBySerial));
   }
 
+  /** The serials of the winners below a watermark, in order, once a raw read has seen them all. */
+  List<Long> winnersBelow(long watermark) {
+    Set<Long> keys = new HashSet<>();
+    List<Long> winners = new ArrayList<>();
+    for (long serial : serialBySeq.headMap(watermark).values()) {
+      if (keys.add(keyBySerial.get((int) serial))) {
+        winners.add(serial);
+      }
+    }
+    return winners;
+  }
+
   private void review(Statement statement, Map<Long, Long> seqBySerial) {
     long first = seqBySerial.getOrDefault((long) statement.firstSerial, -1L);
     Invariant.REFUSED_STORES_NOTHING.check(

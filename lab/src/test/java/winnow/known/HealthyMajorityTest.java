@@ -2,6 +2,7 @@ package winnow.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -133,23 +135,28 @@ class HealthyMajorityTest {
   void sixOfElevenNodesServe() throws Exception {
     try (ProcessCluster cluster =
         new ProcessCluster(dir, 11, ProcessCluster.freePort(11), Map.of())) {
+      List<Integer> holders;
       try (Connection db = cluster.up("256m", List.of()).connect(0)) {
         Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
         Sql.execute(db, "INSERT INTO t VALUES (1)");
         assertThat(Sql.rows(db, "TABLE t")).containsExactly("1");
-        List<String> hosts = cluster.endpoints().hosts();
-        int[] fiveOtherVoters =
-            Sql.rows(db, "SELECT sql FROM sys.nodes WHERE voter").stream()
-                .mapToInt(hosts::indexOf)
-                .filter(node -> node > 0)
-                .limit(5)
-                .toArray();
-        assertThat(fiveOtherVoters).hasSize(5);
-        cluster.kill(fiveOtherVoters);
+        holders =
+            Sql.rows(
+                    db,
+                    "SELECT sql FROM sys.nodes, sys.extents"
+                        + " WHERE raw_rows > 0 AND holders ~ ('\\y' || sys.nodes.id || '\\y')")
+                .stream()
+                .map(cluster.endpoints().hosts()::indexOf)
+                .toList();
+      }
+      assertThat(holders).hasSize(5);
+      int other =
+          IntStream.range(0, 11).filter(node -> !holders.contains(node)).min().orElseThrow();
+      try (Connection db = cluster.endpoints().connect(other)) {
+        cluster.kill(Ints.toArray(holders));
 
         KnownBug.shows(
-            "cannot reach a majority",
-            () -> assertThat(Sql.rows(db, "TABLE t")).containsExactly("1"));
+            "can read it", () -> assertThat(Sql.rows(db, "TABLE t")).containsExactly("1"));
       }
     }
   }

@@ -19,7 +19,7 @@ import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
-/** The limit that docs/tolerance.md states for whole machines that go back in time. */
+/** The limit that docs/operating/tolerance.md states for whole machines that go back in time. */
 @Timeout(240)
 class RestoredVotersTest {
   private static final String OLD_ANSWER = "but could not find the following elements:\n  [\"2\"]";

@@ -23,6 +23,9 @@ import winnow.lab.cluster.ProcessCluster;
 class StalledPeersTest {
   private static final String EXHAUSTED = "out of network memory";
 
+  private static final String SMALL_LOST = "a small call failed";
+  private static final String LARGE_LOST = "a large call failed";
+
   record Load(byte[] bytes) implements Request<Boolean> {
     @Override
     public Lane lane() {
@@ -30,11 +33,14 @@ class StalledPeersTest {
     }
   }
 
-  /** Calls the peers in turn, and prints the first failure that is for lack of memory. */
+  /**
+   * Calls the peers in turn, and prints the first failure that is for lack of memory. Beside them
+   * it calls a healthy peer, and prints what fails there.
+   */
   static final class Sender {
     private static final int PEERS = 40;
     private static final int BYTES = 1 << 20;
-    private static final Duration LONGEST = Duration.ofSeconds(20);
+    private static final Duration LONGEST = Duration.ofSeconds(10);
 
     private Sender() {}
 
@@ -45,6 +51,9 @@ class StalledPeersTest {
       }
       NettyNetwork network = new NettyNetwork("127.0.0.1:0", null, new SimpleMeterRegistry());
       network.identify(9, 1, id -> Optional.of("127.0.0.1:" + peers.get(id - 2).getLocalPort()));
+      String healthy = "127.0.0.1:" + ProcessCluster.freePort(1);
+      new NettyNetwork(healthy, null, new SimpleMeterRegistry())
+          .serve(Load.class, Runnable::run, (_, _) -> CompletableFuture.completedFuture(true));
       Load load = new Load(new byte[BYTES]);
       long start = System.nanoTime();
       for (int turn = 0; System.nanoTime() - start < LONGEST.toNanos(); turn++) {
@@ -53,7 +62,17 @@ class StalledPeersTest {
           System.out.println("call " + turn + ": " + call.exceptionNow().getMessage());
           return;
         }
+        if (turn % PEERS == 0) {
+          tryCall(network, healthy, new Load(new byte[1000]), SMALL_LOST);
+          tryCall(network, healthy, load, LARGE_LOST);
+        }
         Thread.sleep(1);
+      }
+    }
+
+    private static void tryCall(NettyNetwork network, String peer, Load load, String lost) {
+      if (!network.call(peer, load, LONGEST.toMillis()).exceptionally(_ -> false).join()) {
+        System.out.println(lost);
       }
     }
   }
@@ -76,6 +95,7 @@ class StalledPeersTest {
                 Sender.class.getName()),
             Map.of());
 
-    KnownBug.shows(EXHAUSTED, () -> assertThat(output).doesNotContain(EXHAUSTED));
+    assertThat(output).doesNotContain(EXHAUSTED, SMALL_LOST);
+    KnownBug.shows(LARGE_LOST, () -> assertThat(output).doesNotContain(LARGE_LOST));
   }
 }

@@ -19,9 +19,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.Host;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
+import winnow.base.host.Network;
 import winnow.base.host.Settings;
 import winnow.base.net.NettyNetwork;
 import winnow.cluster.ledger.Cluster;
@@ -103,7 +105,21 @@ public final class EmbeddedNode implements AutoCloseable {
         new Settings(settings),
         real -> {
           Disk disk = answering(Disk.class, real.disk(), "freeBytes", free::getAsLong);
-          return answering(Host.class, real, "disk", () -> disk);
+          DiskRoom room = DiskRoom.of(disk, real.settings());
+          return answering(
+              Host.class, answering(Host.class, real, "disk", () -> disk), "room", () -> room);
+        });
+  }
+
+  /** One whose services use what this makes of its network. */
+  public static EmbeddedNode startWithNetwork(
+      Path dir, UnaryOperator<Network> change, Map<String, String> settings) throws IOException {
+    return new EmbeddedNode(
+        dir.resolve("node-0"),
+        new Settings(settings),
+        real -> {
+          Network network = change.apply(real.network());
+          return answering(Host.class, real, "network", () -> network);
         });
   }
 

@@ -59,6 +59,21 @@ class FailedJoinsTest {
     }
   }
 
+  /** The first node waits for the last, whose log may be the newest. */
+  @Test
+  @Timeout(120)
+  void aClusterThatCannotResumeNamesTheNodeThatHasStopped(@TempDir Path dir) throws Exception {
+    int port = ProcessCluster.freePort(3);
+    try (ProcessCluster cluster = new ProcessCluster(dir, 3, port, Map.of())) {
+      cluster.up("300m", List.of()).killAll();
+      int link = port + NodeConfig.LINK_PORT_OFFSET + 2;
+      try (ServerSocket _ = new ServerSocket(link, 1, InetAddress.getLoopbackAddress())) {
+        assertThatThrownBy(() -> cluster.up("300m", List.of()))
+            .hasMessageContainingAll("node-2 stopped", "in use");
+      }
+    }
+  }
+
   @Test
   @Timeout(180)
   void refusedWritesRaiseAnAlarmAndTheNodeIsReadyOnlyForReads(@TempDir Path dir) throws Exception {

@@ -13,6 +13,7 @@ import winnow.lab.cluster.ProcessCluster;
 final class ReleasedFiles {
   static final Path RELEASED = Path.of("src/test/released");
   static final Path BACKUPS = Path.of("src/test/released-backups");
+  static final Path BUCKETS = Path.of("src/test/released-buckets");
 
   private ReleasedFiles() {}
 

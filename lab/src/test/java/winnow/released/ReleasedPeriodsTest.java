@@ -8,16 +8,18 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import winnow.cluster.ledger.Release;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
 /** Releases since 0.6.0 kept versions, materialized views, expired rows and closed periods. */
 class ReleasedPeriodsTest {
-  static final List<String> ARCHIVES = List.of("0.6.0.tar.gz", "0.7.0.tar.gz");
+  static final List<String> ARCHIVES = List.of("0.6.0.tar.gz", "0.7.0.tar.gz", "0.8.0.tar.gz");
 
   @TempDir Path dir;
 
@@ -42,7 +44,36 @@ class ReleasedPeriodsTest {
     }
   }
 
-  private static void check(ProcessCluster cluster) throws Exception {
+  @Test
+  @Timeout(300)
+  void finalizingHasTheGroupsOfOldViewsMade() throws Exception {
+    ReleasedFiles.unpack(RELEASED.resolve("0.7.0.tar.gz"), dir);
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3);
+        Connection connection = cluster.connect(0)) {
+      PrefixedSql sql = new PrefixedSql(connection, "log");
+      // A keeper that answers late is left out of the listing.
+      List<String> errors;
+      do {
+        errors = Sql.rows(connection, "SELECT DISTINCT error FROM sys.materialized_views");
+      } while (errors.isEmpty());
+      assertThat(errors).containsExactly("55000");
+
+      // A node may serve before the ledger has its release.
+      String told = "SELECT count(*) FROM sys.nodes WHERE level = " + Release.OWN.level();
+      while (Sql.number(connection, told) < 3) {
+        Thread.sleep(100);
+      }
+      sql.runs("ALTER CLUSTER FINALIZE UPGRADE");
+
+      String made = "SELECT bool_and(watermark > 0 AND error = '') FROM sys.materialized_views";
+      while (!Sql.rows(connection, made).equals(List.of("t"))) {
+        Thread.sleep(100);
+      }
+      checkVersions(sql);
+    }
+  }
+
+  static void check(ProcessCluster cluster) throws Exception {
     try (Connection connection = cluster.connect(0)) {
       for (String prefix : PrefixedSql.PREFIXES) {
         checkVersions(new PrefixedSql(connection, prefix));

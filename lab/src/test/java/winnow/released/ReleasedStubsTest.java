@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.Column;
@@ -32,7 +33,7 @@ class ReleasedStubsTest {
           continue;
         }
         for (int[] column = {0}; column[0] < segment.columnCount(); column[0]++) {
-          DiskFile file = disk.create("stub");
+          DiskFile file = disk.create("stub", DiskClaim.UNLIMITED);
           segment.writeStub(List.of(column[0]), file);
           try (Segment stub = Segment.open(file)) {
             stub.verify();

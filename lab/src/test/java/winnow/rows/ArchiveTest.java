@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.ArchiveCommand;
@@ -27,8 +28,8 @@ import winnow.cluster.ledger.MemberCommand;
 import winnow.rows.repair.Redundancy;
 import winnow.rows.repair.VolumePlan;
 import winnow.rows.store.Draft;
+import winnow.rows.store.ExtentFiles;
 import winnow.rows.store.FileId;
-import winnow.rows.store.Shelf;
 import winnow.sim.SimNode;
 
 /** Segments that have left the ledger's state, on the real store and repair. */
@@ -69,7 +70,7 @@ class ArchiveTest {
     var sound = (ArchiveCommand.AddVolume) plan.command(plan.holders());
     var other =
         new ArchiveCommand.AddVolume(
-            table, sound.number(), sound.ids(), sound.lots(), 7, sound.keepers());
+            table, sound.number(), sound.ids(), sound.placementGroups(), 7, sound.keepers());
 
     assertThatThrownBy(() -> other.apply(state)).hasMessageContaining("differs");
     assertThatThrownBy(() -> plan.command(plan.holders().subList(0, 1)).apply(state))
@@ -120,13 +121,14 @@ class ArchiveTest {
     Holding segment = archived(rig).getFirst();
     Holding another = archived(rig).getLast();
     SimNode node = rig.node(1);
-    Shelf shelf = rig.store(node).shelf();
+    ExtentFiles extentFiles = rig.store(node).extentFiles();
     byte[] bytes = node.host().disk().readAll(FileId.of(another).path());
-    try (Draft draft = shelf.draft()) {
+    try (Draft draft = extentFiles.draft(DiskClaim.UNLIMITED)) {
       draft.write(0, bytes, 0, bytes.length);
-      shelf.install(draft, FileId.segment(segment.table(), segment.extent(), another.checksum()));
+      extentFiles.install(
+          draft, FileId.segment(segment.table(), segment.extent(), another.checksum()));
     }
-    shelf.delete(FileId.of(segment));
+    extentFiles.delete(FileId.of(segment));
     LedgerState state = rig.state();
     assertThatThrownBy(() -> rig.store(node).open(state, segment.table(), segment.extent()).close())
         .hasMessageContaining("lacks");
@@ -135,7 +137,7 @@ class ArchiveTest {
   }
 
   @Test
-  void aSegmentWithoutASoundCopyDoesNotKeepTheRestOfItsLotShortOfCopies() {
+  void aSegmentWithoutASoundCopyDoesNotKeepTheRestOfItsPlacementGroupShortOfCopies() {
     Rig rig = filled(3, 3);
     String hopeless = FileId.of(archived(rig).getFirst()).path();
     byte[] sound = rig.node(0).host().disk().readAll(hopeless);
@@ -166,7 +168,7 @@ class ArchiveTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void aLotIsRepairedAndKeepsWhatIsLeftOfASegmentThatSomeHoldersLack(int keeper) {
+  void aPlacementGroupIsRepairedAndKeepsWhatIsLeftOfASegmentThatSomeHoldersLack(int keeper) {
     Rig rig = filled(3, 3);
     String hopeless = FileId.of(archived(rig).getFirst()).path();
     rig.node(keeper).disk().flipBit(hopeless);
@@ -188,7 +190,7 @@ class ArchiveTest {
 
   @ParameterizedTest
   @CsvSource({"0,empty", "1,empty", "0,zeros", "1,zeros", "0,worse", "1,worse"})
-  void aLotsNewHolderTakesTheCopyOfWhichMostCanBeRead(int keeper, String other) {
+  void aPlacementGroupsNewHolderTakesTheCopyOfWhichMostCanBeRead(int keeper, String other) {
     Rig rig = filled(3, 3);
     String hopeless = FileId.of(archived(rig).getFirst()).path();
     byte[] best = rig.node(0).host().disk().readAll(hopeless);
@@ -213,7 +215,7 @@ class ArchiveTest {
   }
 
   @Test
-  void nobodyHoldsALotWithoutASegmentThatAHolderWhichIsDownMayHave() {
+  void nobodyHoldsAPlacementGroupWithoutASegmentThatAHolderWhichIsDownMayHave() {
     Rig rig = filled(3, 3);
     String kept = FileId.of(archived(rig).getFirst()).path();
     rig.node(0).host().disk().delete(kept);
@@ -228,7 +230,7 @@ class ArchiveTest {
   }
 
   @Test
-  void aSectorThatCannotBeReadDoesNotKeepALotShortOfCopies() {
+  void aSectorThatCannotBeReadDoesNotKeepAPlacementGroupShortOfCopies() {
     Rig rig = filled(3, 3);
     String hopeless = FileId.of(archived(rig).getFirst()).path();
     // Longer than a sector, as a segment of ordinary size is.
@@ -251,7 +253,7 @@ class ArchiveTest {
   }
 
   @Test
-  void lotsFollowReplacedNodesAndSpreadOverNewGroups() {
+  void placementGroupsFollowReplacedNodesAndSpreadOverNewGroups() {
     Rig rig = filled(5, 9);
     rig.world.addNodes(16);
     rig.world.runFor(1_000);
@@ -270,7 +272,7 @@ class ArchiveTest {
   }
 
   @Test
-  void aNodeThatIsSlowlyTakingLotsStillMakesUpMissingCopiesAtOnce() {
+  void aNodeThatIsSlowlyTakingPlacementGroupsStillMakesUpMissingCopiesAtOnce() {
     Rig rig =
         new Rig(
             8,
@@ -380,7 +382,7 @@ class ArchiveTest {
         .anyMatch(name -> name.startsWith(next));
   }
 
-  /** Each volume is on the holders of its lot, and nowhere else. */
+  /** Each volume is on the holders of its placement group, and nowhere else. */
   private static void settle(Rig rig) {
     rig.settleAndCheck();
     for (int tries = 0; tries < 10 && isAddingVolume(rig); tries++) {
@@ -390,7 +392,13 @@ class ArchiveTest {
     for (SimNode node : rig.world.nodes()) {
       long kept =
           archive.volumes().stream()
-              .filter(volume -> archive.lots().get(volume.lot()).holders().contains(node.id()))
+              .filter(
+                  volume ->
+                      archive
+                          .placementGroups()
+                          .get(volume.placementGroup())
+                          .holders()
+                          .contains(node.id()))
               .count();
       assertThat(volumeFiles(node)).hasSize((int) kept);
     }

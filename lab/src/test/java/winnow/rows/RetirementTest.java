@@ -184,7 +184,7 @@ class RetirementTest {
   }
 
   @Test
-  void aLotWhoseVolumeHasJustGoneIsNoCopy() {
+  void aPlacementGroupWhoseVolumeHasJustGoneIsNoCopy() {
     fill(Form.ARCHIVED);
     leaver.kill();
     List.of(older, other).forEach(node -> node.host().disk().delete(firstVolume(node)));
@@ -296,7 +296,7 @@ class RetirementTest {
 
   /** As with wide rows on a slow disk, or with a check by each seed of a joining node. */
   @Test
-  void aHolderMayTakeSecondsForEachSegmentOfALot() {
+  void aHolderMayTakeSecondsForEachSegmentOfAPlacementGroup() {
     fill(Form.ARCHIVED);
     leaver.kill();
     LedgerState state = rig.world.await(older.ledger().read());
@@ -307,10 +307,10 @@ class RetirementTest {
   }
 
   @Test
-  void aLotIsReadWithoutTheVolumesFarFromIt() {
-    Holding lot = firstOfManyLots();
-    List<Volume> volumes = rig.state().extents().archiveOf(lot.table()).volumes();
-    String far = "volumes/%d-%d-".formatted(lot.table(), volumes.getLast().number());
+  void aPlacementGroupIsReadWithoutTheVolumesFarFromIt() {
+    Holding placementGroup = firstOfManyPlacementGroups();
+    List<Volume> volumes = rig.state().extents().archiveOf(placementGroup.table()).volumes();
+    String far = "volumes/%d-%d-".formatted(placementGroup.table(), volumes.getLast().number());
     rig.world.nodes().forEach(SimNode::kill);
     for (SimNode node : rig.world.nodes()) {
       node.disk().names().stream().filter(name -> name.startsWith(far)).forEach(node.disk()::lose);
@@ -318,34 +318,35 @@ class RetirementTest {
     rig.world.nodes().forEach(SimNode::start);
     rig.world.runFor(5_000);
 
-    assertThat(olderVouchesFor(lot)).isTrue();
+    assertThat(olderVouchesFor(placementGroup)).isTrue();
   }
 
   @Test
-  void eachSegmentOfEachOfManyLotsIsRead() {
-    long table = firstOfManyLots().table();
+  void eachSegmentOfEachOfManyPlacementGroupsIsRead() {
+    long table = firstOfManyPlacementGroups().table();
     Archive archive = rig.state().extents().archiveOf(table);
     Volumes volumes = new Volumes(older.host(), older.ledger());
     for (Volume volume : archive.volumes()) {
       SegmentList list = rig.world.await(volumes.read(volume));
       int last = list.size() - 1;
-      Holding lot = Holding.of(table, archive.lots().get(list.lot(last)));
-      assertThat(olderVouchesFor(lot)).isTrue();
+      Holding placementGroup =
+          Holding.of(table, archive.placementGroups().get(list.placementGroup(last)));
+      assertThat(olderVouchesFor(placementGroup)).isTrue();
       damage(older, FileId.segment(table, list.id(last), list.checksum(last)).path());
 
-      assertThat(olderVouchesFor(lot)).isFalse();
+      assertThat(olderVouchesFor(placementGroup)).isFalse();
       rig.world.runFor(5_000);
     }
   }
 
-  /** A file that has gone puts all the table's lots in doubt, as a start does. */
+  /** A file that has gone puts all the table's placement groups in doubt, as a start does. */
   @Test
-  void aHolderInDoubtFetchesNoVolumeToShowItsLots() {
-    Holding first = firstOfManyLots();
+  void aHolderInDoubtFetchesNoVolumeToShowItsPlacementGroups() {
+    Holding first = firstOfManyPlacementGroups();
     List<Holding> others =
-        rig.state().extents().archiveOf(first.table()).lots().values().stream()
-            .map(lot -> Holding.of(first.table(), lot))
-            .filter(lot -> !lot.equals(first))
+        rig.state().extents().archiveOf(first.table()).placementGroups().values().stream()
+            .map(placementGroup -> Holding.of(first.table(), placementGroup))
+            .filter(placementGroup -> !placementGroup.equals(first))
             .toList();
     Holding oldest = Collections.min(rig.holdings(), Comparator.comparingLong(Holding::extent));
     older.kill();
@@ -363,7 +364,7 @@ class RetirementTest {
   }
 
   /** There are more volumes than a holder fetches at once. */
-  private Holding firstOfManyLots() {
+  private Holding firstOfManyPlacementGroups() {
     fill(Form.ARCHIVED);
     for (int statement = 0; statement < 32; statement++) {
       rig.world.await(rig.write(older, 30));
@@ -371,11 +372,13 @@ class RetirementTest {
     rig.settleAndCheck();
     Archive archive = rig.state().extents().archiveOf(rig.table.id());
     assertThat(archive.volumes()).hasSizeGreaterThan(16);
-    return Holding.of(rig.table.id(), archive.lots().get(archive.volumes().getFirst().lot()));
+    return Holding.of(
+        rig.table.id(),
+        archive.placementGroups().get(archive.volumes().getFirst().placementGroup()));
   }
 
-  private boolean olderVouchesFor(Holding lot) {
-    Vouch vouch = new Vouch(lot, rig.state().index());
+  private boolean olderVouchesFor(Holding placementGroup) {
+    Vouch vouch = new Vouch(placementGroup, rig.state().index());
     return rig.world.await(vouch.ask(older.host(), rig.state(), older.id(), Vouch.TIMEOUT_MILLIS));
   }
 

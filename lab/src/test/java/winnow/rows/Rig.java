@@ -124,11 +124,11 @@ final class Rig {
     return holdings;
   }
 
-  /** Lots are taken apart into their segments. */
+  /** Placement groups are taken apart into their segments. */
   private List<Holding> extentsOf(LedgerState state) {
     List<Holding> holdings = new ArrayList<>();
     Holding.forEach(state, holdings::add);
-    holdings.removeIf(holding -> holding.form() == Holding.Form.LOT);
+    holdings.removeIf(holding -> holding.form() == Holding.Form.PLACEMENT_GROUP);
     for (Archive archive : state.extents().archives().values()) {
       for (Volume volume : archive.volumes()) {
         SimNode node =

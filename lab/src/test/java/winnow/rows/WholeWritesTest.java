@@ -32,6 +32,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.OldRelationCommand;
 import winnow.cluster.ledger.OrderCommand;
 import winnow.cluster.ledger.RelationCommand;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.node.DataPath;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.RowWrite;
@@ -179,7 +180,7 @@ class WholeWritesTest {
     var replacement = write(node, whole(new CatalogCommit(steps, List.of())));
     world.runFor(1_000);
 
-    assertThat(refusal(replacement)).isEqualTo(CatalogCommit.CONFLICT);
+    assertThat(refusal(replacement)).isEqualTo(Conflicts.CONFLICT);
   }
 
   @Test
@@ -229,7 +230,8 @@ class WholeWritesTest {
     List<CompletableFuture<Long>> acks = new ArrayList<>();
     for (SimNode node : world.nodes()) {
       acks.add(write(node, whole(null)));
-      acks.add(write(node, whole(changesOf("of " + node.id(), EntrySize.JOINTS_BYTES - 1000))));
+      acks.add(
+          write(node, whole(changesOf("of " + node.id(), EntrySize.ATOMIC_WRITES_BYTES - 1000))));
     }
     acks.forEach(world::await);
 
@@ -270,11 +272,11 @@ class WholeWritesTest {
     Step oldRename = new Step(new OldRelationCommand.Rename("a", "old"), null);
     Step premises = new Step(new CatalogCommand.Require(List.of()), null);
 
-    var joint =
-        new OrderCommand.Joint(
+    var atomicWrite =
+        new OrderCommand.AtomicWrite(
             List.of(new OrderCommand.Length(marker, 1)),
             new CatalogCommit(List.of(rename), List.of()));
-    var withItsNumber = new OrderCommand.Numbering(List.of(), List.of(joint), marker);
+    var withItsNumber = new OrderCommand.Numbering(List.of(), List.of(atomicWrite), marker);
     LedgerState renamed = new OrderCommand.Cut(List.of(), withItsNumber, 0).apply(next);
     LedgerState of050 =
         new CatalogCommit(List.of(premises, oldRename), List.of(), null).apply(next);

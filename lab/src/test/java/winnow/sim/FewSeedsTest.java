@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.junit.jupiter.api.Test;
+import winnow.lab.Simulate;
 
 /** As much of the simulator as the quick check has time for. */
 class FewSeedsTest {

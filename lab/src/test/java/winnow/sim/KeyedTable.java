@@ -17,7 +17,7 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.rows.ingest.RowWrite;
@@ -34,6 +34,7 @@ final class KeyedTable {
             seed,
             new Settings(settings),
             (host, ledger) -> services.put(host, Services.start(host, ledger)));
+    world.consensus().markReturns();
     world.addNodes(nodes);
     List<Field> fields =
         List.of(new Field("key", Type.INT8, true), new Field("value", Type.INT8, true));
@@ -65,7 +66,7 @@ final class KeyedTable {
 
   /** Raises the floor. A row with this key gives that its number. */
   void expireBefore(long seq, long key) {
-    var expire = new LifetimeCommand.Expire(table.id(), seq, RowFloor.NONE.expired());
+    var expire = new LifetimeCommand.Expire(table.id(), seq, ExpiryBound.NONE.expired());
     var commit = new CatalogCommit(List.of(new CatalogCommit.Step(expire, null)), List.of());
     var row = RowWrite.Part.of(table, Batch.of(LongColumn.of(key), LongColumn.of(1)));
     var write = new RowWrite(0, List.of(row), true, commit, RowWrite.Permit.ALWAYS);

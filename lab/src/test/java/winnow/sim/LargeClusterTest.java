@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
+import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Seats;
 import winnow.cluster.overlay.Seating;
 
@@ -83,10 +83,9 @@ class LargeClusterTest {
 
   @Test
   void fourPausedNodesOfOneGroupHoldTheWatermarkOnlyBriefly() {
-    ScaleRun run = withFourOfAGroupPaused(3);
-    KnownBug.shows(
-        "the standstill",
-        () -> assertThat(run.standstillMillis).as("the standstill").isLessThan(2_000));
+    for (long seed = 2; seed <= 4; seed++) {
+      assertThat(withFourOfAGroupPaused(seed).standstillMillis).isLessThan(2_000);
+    }
   }
 
   private static ScaleRun withFourOfAGroupPaused(long seed) {
@@ -99,6 +98,33 @@ class LargeClusterTest {
         .forEach(node -> node.pause(15_000));
     run.world.runFor(10_000);
     return run;
+  }
+
+  @Test
+  void aLostAndReturningZoneDelaysNoAcknowledgementForLong() {
+    ScaleRun run = new ScaleRun(1, 40, Map.of());
+    run.world.consensus().setSilenceMillis(1_500);
+    run.limitCores(1);
+    String lost = run.state().cluster().active().getFirst().place().zone();
+    List<SimNode> zone =
+        run.state().cluster().active().stream()
+            .filter(member -> member.place().zone().equals(lost))
+            .map(member -> run.world.member(member.id()))
+            .toList();
+    run.keepOff(zone);
+    run.warmUp();
+    zone.forEach(run.world.wires()::isolate);
+    run.world.runFor(8_000);
+    assertThat(run.toAcknowledge.getMaxValue()).isLessThan(4_000);
+
+    run.toAcknowledge.reset();
+    run.world.wires().heal();
+    run.world.runFor(300);
+    assertThat(zone).allMatch(node -> run.state().cluster().isRestarting(node.id()));
+    run.world.runFor(5_000);
+    assertThat(run.state().cluster().active()).noneMatch(Member::restarting);
+    assertThat(run.toAcknowledge.getMaxValue()).isLessThan(1_000);
+    assertThat(run.failedWrites).isZero();
   }
 
   /** They are of four rows and four columns, so most senders meet one. */

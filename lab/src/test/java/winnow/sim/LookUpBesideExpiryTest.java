@@ -12,8 +12,8 @@ import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
-import winnow.query.read.Read;
 import winnow.query.read.ReadPlan;
+import winnow.query.read.ScanCoordinator;
 import winnow.verdict.shard.KeyLookup;
 
 class LookUpBesideExpiryTest {
@@ -37,7 +37,7 @@ class LookUpBesideExpiryTest {
     t.world.wires().isolate(reader);
     t.world.after(3_000, t.world.wires()::heal);
     Plan scan = new Plan.Scan(t.table, Plan.Mode.WINNERS, List.of(0), Expr.Literal.TRUE);
-    Read read = t.services(reader).reads().open(plan, Fragment.of(scan, Bindings.NONE));
+    ScanCoordinator read = t.services(reader).reads().open(plan, Fragment.of(scan, Bindings.NONE));
 
     assertThat(t.world.await(read.next()).orElseThrow()).extracting(Batch::rows).containsExactly(1);
   }

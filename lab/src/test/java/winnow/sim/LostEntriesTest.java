@@ -21,7 +21,7 @@ import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.LifetimeCommand;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.rows.ingest.RowWrite;
 
 /** The ledger goes back, and the nodes keep the files that followed from what it has lost. */
@@ -144,7 +144,7 @@ class LostEntriesTest {
   /** Waits until the rows are cut down to their keys. A duplicate gives the floor its number. */
   private static void expire(KeyedTable t, long seq) {
     t.world.runFor(1_000);
-    var expire = new LifetimeCommand.Expire(t.table.id(), seq, RowFloor.NONE.expired());
+    var expire = new LifetimeCommand.Expire(t.table.id(), seq, ExpiryBound.NONE.expired());
     var commit = new CatalogCommit(List.of(new CatalogCommit.Step(expire, null)), List.of());
     var row = RowWrite.Part.of(t.table, Batch.of(LongColumn.of(0), LongColumn.of(3)));
     var write = new RowWrite(0, List.of(row), true, commit, RowWrite.Permit.ALWAYS);

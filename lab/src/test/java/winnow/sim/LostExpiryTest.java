@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.rows.segment.Segment;
 
@@ -54,7 +55,7 @@ class LostExpiryTest {
     Disk disk = stopped.mount();
     for (String name : names) {
       try (Segment segment = Segment.openUnmapped(disk.open(name));
-          DiskFile stub = disk.create("stub")) {
+          DiskFile stub = disk.create("stub", DiskClaim.UNLIMITED)) {
         segment.writeStub(List.of(0), stub);
         stub.sync();
       }

@@ -55,7 +55,7 @@ class MissingCopiesTest {
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})
-  void whileLotsMoveToTheNodeForBalance(long seed) {
+  void whilePlacementGroupsMoveToTheNodeForBalance(long seed) {
     start(seed, 3, Map.of("balance.leastRows", "100", "balance.bytesPerSecond", "10"));
     fill();
     SimNode node = t.world.addNodes(1).getFirst();

@@ -170,6 +170,132 @@ class PreviewsTest {
     assertThat(t.winners()).containsAllEntriesOf(Map.of(99L, 1L, 100L, 2L, 101L, 3L));
   }
 
+  @Test
+  void aRoundWaitsForAFeedThatSendsAgainAtOnce() {
+    start(5);
+    t.world.nodes().forEach(node -> node.setLinkMillis(2));
+    for (int millis = 0; millis < 3_000; millis += 2) {
+      long key = 1_000_000L + millis;
+      t.world.after(millis, () -> writeAs(key, t.node(1), 2, key));
+    }
+    SimNode writer = t.node(0);
+    for (long key = 1000; key < 1010; key++) {
+      t.world.await(write(writer, 2, key));
+    }
+    steps.clear();
+    for (long key = 1010; key < 1030; key++) {
+      t.world.await(write(writer, 2, key));
+    }
+    assertThat(steps).hasSize(20).allMatch(step -> step.previewed() != null);
+  }
+
+  @Test
+  void rowsThatArePreviewedEarlyAreNotNumberedUntilTheyAreDurable() {
+    start(5);
+    SimNode leader = t.world.consensus().leader();
+    for (long key = 1000; key < 1010; key++) {
+      t.world.await(write(leader, 2, key));
+    }
+    Extent open = openExtentOf(leader);
+    int holder = open.holders().stream().filter(id -> id != leader.id()).findAny().orElseThrow();
+    double asked = total("winnow.order.previews");
+    t.world.member(holder).pause(300);
+    CompletableFuture<Long> held = write(leader, 2, KEY);
+    t.world.runFor(250);
+    assertThat(total("winnow.order.previews")).isEqualTo(asked + 1);
+    assertThat(t.state().order().numbered()).isEqualTo(110);
+
+    t.world.await(held);
+    assertThat(t.winners()).containsKey(KEY).hasSize(111);
+  }
+
+  @Test
+  void aRoundEndsBeforeRowsThatAreNotDurableAndTheirKeysDecideNothing() {
+    start(5);
+    t.world.nodes().forEach(node -> t.world.await(write(node, 1, 200 + node.id())));
+    SimNode leader = t.world.consensus().leader();
+    List<Integer> sound = openExtentOf(leader).holders();
+    SimNode stuck =
+        t.world.nodes().stream().filter(node -> !sound.contains(node.id())).findFirst().get();
+    SimNode slow =
+        t.world.nodes().stream()
+            .filter(node -> node != stuck && openExtentOf(node).holders().contains(stuck.id()))
+            .findFirst()
+            .get();
+    t.world.runFor(1_000);
+    t.world.nodes().forEach(node -> node.setLinkMillis(1));
+    steps.clear();
+    long outvotedAt = t.state().barriers().outvotedAt();
+    stuck.pause(100);
+
+    var _ = writeAs(10, leader, 2, 300);
+    t.world.runFor(1);
+    CompletableFuture<Long> held = writeAs(11, slow, 3, 301, 302, 0);
+    long startMillis = leader.host().nowMillis();
+    t.world.await(writeAs(12, leader, 4, 1, 301));
+    t.world.await(writeAs(13, leader, 5, 302));
+    assertThat(leader.host().nowMillis() - startMillis).isLessThan(50);
+    assertThat(held).isNotDone();
+    assertThat(total("winnow.order.previews.shortened")).isOne();
+    assertThat(steps).hasSize(3).allMatch(step -> step.previewed() != null);
+    assertThat(steps.get(1).previewed().losers().toArray()).containsExactly(0);
+
+    t.world.await(held);
+    t.world.runFor(3_000);
+    assertThat(t.winners()).containsAllEntriesOf(Map.of(301L, 4L, 302L, 5L)).hasSize(108);
+    assertThat(t.state().order().excluded()).isEqualTo(4);
+    assertThat(keysInIndexes()).isEqualTo(3 * 108);
+    assertThat(total("winnow.judge.rows.reread")).isZero();
+    assertThat(t.state().barriers().outvotedAt()).isEqualTo(outvotedAt);
+  }
+
+  @Test
+  void aLoneStatementIsPreviewedWhileItIsSynced() {
+    start(5);
+    Extent open = t.state().extents().unfrozen().values().iterator().next();
+    SimNode writer = t.world.member(open.writer());
+    double asked = total("winnow.order.previews");
+    open.holders().stream()
+        .map(t.world::member)
+        .filter(node -> node != writer && node != t.world.consensus().leader())
+        .findFirst()
+        .get()
+        .pause(30);
+    CompletableFuture<Long> written = writeAs(10, writer, 2, 99, KEY);
+    t.world.runFor(25);
+    assertThat(total("winnow.order.previews")).isEqualTo(asked + 1);
+    assertThat(steps).isEmpty();
+
+    t.world.await(written);
+    assertThat(total("winnow.order.previews")).isEqualTo(asked + 1);
+    assertThat(steps.getFirst().previewed().losers().toArray()).containsExactly(0);
+  }
+
+  @Test
+  void noRoundWaitsForAFeedThatHasOnlyCaughtUp() {
+    start(5);
+    t.world.await(writeAs(10, t.node(1), 2, 200));
+    t.world.nodes().forEach(node -> node.setLinkMillis(5));
+    long usualMillis = millisOfAWrite(11, 201);
+    for (long key = 1000; key < 1005; key++) {
+      t.world.await(writeAs(12, t.node(0), 2, key));
+    }
+    assertThat(millisOfAWrite(13, 202)).isLessThan(usualMillis + 5);
+  }
+
+  private long millisOfAWrite(long feed, long key) {
+    long startMillis = t.node(1).host().nowMillis();
+    t.world.await(writeAs(feed, t.node(1), 2, key));
+    return t.node(1).host().nowMillis() - startMillis;
+  }
+
+  private Extent openExtentOf(SimNode writer) {
+    return t.state().extents().unfrozen().values().stream()
+        .filter(extent -> extent.writer() == writer.id() && !extent.closed())
+        .findAny()
+        .orElseThrow();
+  }
+
   /** Passes the bytes of {@link #KEY} in each message that has it in a pack. */
   private void onMessagesWithTheKey(Consumer<ByteBuf> action) {
     byte[] key = PackedKeys.of(KeyEncoding.encode(Batch.of(LongColumn.of(KEY))), false).copy(0);
@@ -185,10 +311,14 @@ class PreviewsTest {
   }
 
   private CompletableFuture<Long> write(SimNode node, long value, long... keys) {
+    return writeAs(1, node, value, keys);
+  }
+
+  private CompletableFuture<Long> writeAs(long feed, SimNode node, long value, long... keys) {
     long[] values = new long[keys.length];
     Arrays.fill(values, value);
     Batch rows = Batch.of(LongColumn.of(keys), LongColumn.of(values));
-    return t.services(node).ingest().write(1, t.table, rows);
+    return t.services(node).ingest().write(feed, t.table, rows);
   }
 
   private long keysInIndexes() {

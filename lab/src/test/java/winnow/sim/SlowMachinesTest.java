@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.ExtentCommand;
+import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.overlay.Seating;
 import winnow.rows.repair.Redundancy;
@@ -121,6 +122,26 @@ class SlowMachinesTest {
   }
 
   @Test
+  void rowsGoRoundTheLeaderOfALargeClusterOnlyOnceItIsBusy() {
+    ScaleRun run = new ScaleRun(5, 50, Map.of());
+    run.warmUp();
+    int leader = run.world.consensus().leader().id();
+    assertThat(run.state().cluster().lags(leader)).isFalse();
+
+    run.limitCores(8);
+    run.world.runFor(10_000);
+
+    assertThat(run.world.consensus().leader().id()).isEqualTo(leader);
+    assertThat(run.state().cluster().lags(leader)).isTrue();
+    assertThat(lagging(run.world)).isEmpty();
+    assertThat(run.state().extents().unfrozen().values())
+        .filteredOn(extent -> !extent.closed() && extent.rows() > 0)
+        .isNotEmpty()
+        .allSatisfy(extent -> assertThat(extent.holders()).doesNotContain(leader));
+    assertThat(run.failedWrites + run.failedReads).isZero();
+  }
+
+  @Test
   void keyRangesLeaveANodeThatLagsButNotOneThatIsOnlyTheBusiest() {
     ScaleRun run = new ScaleRun(5, 40, Map.of("judge.replaceAfterMillis", "1000"));
     long version = run.state().keyMap().version();
@@ -148,7 +169,7 @@ class SlowMachinesTest {
 
   private static List<Integer> lagging(World world) {
     Cluster cluster = world.consensus().state().cluster();
-    return cluster.members().keySet().stream().filter(cluster::lags).toList();
+    return cluster.members().keySet().stream().filter(cluster::isSlow).toList();
   }
 
   private static Set<Integer> everMarked(World world) {
@@ -157,7 +178,9 @@ class SlowMachinesTest {
         .consensus()
         .observe(
             (command, _) -> {
-              if (command instanceof MemberCommand.SetLagging mark) {
+              if (command instanceof MemberCommand.SetLagging mark
+                  && mark.cause() != null
+                  && mark.cause() != Member.LagCause.LEADING) {
                 marked.add(mark.member());
               }
             });

@@ -8,39 +8,68 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.LedgerState;
-import winnow.query.engine.kept.GroupServer;
-import winnow.query.engine.kept.KeptAggregate;
-import winnow.query.engine.kept.KeptLayout;
-import winnow.query.engine.kept.ViewLayouts;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.projection.GroupServer;
+import winnow.query.projection.KeptAggregate;
+import winnow.query.projection.KeptLayout;
+import winnow.query.projection.Projections;
 
 /** What projections that are being read add to the messages of a large cluster's feeds. */
 class StepMessagesTest {
   private static final int NODES = 40;
+  private static final int SLICES = 16;
   private static final int SECONDS = 4;
   private static final int READ_GAP_MILLIS = 20;
 
+  private static long bare;
+  private static long one;
+  private static long oneInSlices;
+
+  @BeforeAll
+  static void measure() {
+    bare = messagesPerSecond(0);
+    one = messagesPerSecond(1) - bare;
+    oneInSlices = messagesPerSecond(1, SLICES, 33) - bare;
+  }
+
   @Test
   void severalProjectionsShareTheMessagesOfOneStep() {
-    long bare = messagesPerSecond(0);
-    long one = messagesPerSecond(1) - bare;
     long six = messagesPerSecond(6) - bare;
     assertThat(one).isBetween(1L, bare / 5);
     assertThat(six).isLessThan(2 * one);
   }
 
+  @Test
+  void slicesThatAreSeldomReadStepSeldom() {
+    long seldom = messagesPerSecond(1, SLICES, 500) - bare;
+    assertThat(seldom).isBetween(1L, oneInSlices / 3);
+  }
+
+  /** The readers' own calls to all slices take under half of what this allows. */
+  @Test
+  void slicesThatAreOftenReadShareTheMessagesOfOneStep() {
+    String bug = "messages for the slices";
+    KnownBug.shows(bug, () -> assertThat(oneInSlices).as(bug).isLessThan(4 * one));
+  }
+
   private static long messagesPerSecond(int count) {
+    return messagesPerSecond(count, 1, READ_GAP_MILLIS);
+  }
+
+  private static long messagesPerSecond(int count, int slices, int gapMillis) {
     ScaleRun run = new ScaleRun(1, NODES, Map.of("sim.memoryBytes", String.valueOf(64 << 20)));
-    List<ViewLayouts.Entry> projections =
-        IntStream.range(0, count).mapToObj(id -> projection(run, id)).toList();
-    Map<Long, List<ViewLayouts.Entry>> all = Map.of(run.table().id(), projections);
+    List<Projections.Entry> projections =
+        IntStream.range(0, count).mapToObj(id -> projection(run, id, slices)).toList();
+    Map<Long, List<Projections.Entry>> all = Map.of(run.table().id(), projections);
     for (SimNode node : run.world.nodes()) {
       Services on = run.servicesOf(node);
       GroupServer.start(
@@ -49,22 +78,22 @@ class StepMessagesTest {
     run.warmUp();
     long before = messages(run);
     List<Long> errors = new ArrayList<>();
-    int asked = count == 0 ? 0 : SECONDS * 1000 / READ_GAP_MILLIS;
+    int asked = count == 0 ? 0 : SECONDS * 1000 / gapMillis;
     for (int read = 0; read < asked; read++) {
       SimNode node = run.world.nodes().get(read % NODES);
-      ViewLayouts.Entry projection = projections.get(read % count);
-      run.world.after((long) read * READ_GAP_MILLIS, () -> count(run, node, projection, errors));
+      Projections.Entry projection = projections.get(read % count);
+      run.world.after((long) read * gapMillis, () -> count(run, node, projection, errors));
     }
     run.world.runFor(SECONDS * 1000L);
     long messages = (messages(run) - before) / SECONDS;
-    run.world.runFor(500);
+    run.world.runFor(3000);
     assertThat(errors).hasSize(asked).allMatch(error -> error == 0);
     return messages;
   }
 
   /** All keys differ, so the table has a row for each number. */
   private static void count(
-      ScaleRun run, SimNode node, ViewLayouts.Entry projection, List<Long> errors) {
+      ScaleRun run, SimNode node, Projections.Entry projection, List<Long> errors) {
     LedgerState state = run.state();
     var _ =
         ProjectingClients.ask(
@@ -79,7 +108,7 @@ class StepMessagesTest {
         .sum();
   }
 
-  private static ViewLayouts.Entry projection(ScaleRun run, int id) {
+  private static Projections.Entry projection(ScaleRun run, int id, int slices) {
     Expr key =
         Typing.call("%", List.of(new Expr.Ref(1, Type.INT8), Expr.Literal.of(10 + id, Type.INT8)));
     KeptAggregate counts =
@@ -89,7 +118,7 @@ class StepMessagesTest {
             List.of(),
             List.of(key),
             List.of(Typing.aggregate("count")));
-    return new ViewLayouts.Entry(id, new KeptLayout(id, counts, "UTC"), 1);
+    return new Projections.Entry(id, new KeptLayout(id, counts, "UTC"), slices);
   }
 
   /** Each counts where it is sent, and again where it arrives. */

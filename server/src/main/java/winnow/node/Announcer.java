@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.Gauge;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
-import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
@@ -46,7 +45,7 @@ final class Announcer {
     }
     Member self = ledger.state().cluster().member(ledger.self());
     boolean isUntold = self != null && self.heapBytes() != heapBytes;
-    if (heapTold.isDone() && isUntold && ClusterLevel.current() > ClusterLevel.FIRST) {
+    if (heapTold.isDone() && isUntold) {
       heapTold = ledger.propose(new MemberCommand.SetHeap(ledger.self(), heapBytes));
     }
   }

@@ -1,19 +1,23 @@
 package winnow.node;
 
 import static java.util.stream.Collectors.joining;
-import static winnow.query.sql.catalog.RelationOids.KEY_SUFFIX;
+import static winnow.query.sql.RelationOids.KEY_SUFFIX;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
+import winnow.base.row.Kind;
 import winnow.base.row.Table;
+import winnow.base.row.TableIndex;
 import winnow.base.row.Type;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.LedgerState;
-import winnow.query.sql.catalog.RelationOids;
+import winnow.query.sql.RelationOids;
 import winnow.query.sql.catalog.SystemTable;
 
 /**
@@ -34,10 +38,16 @@ final class CatalogTables {
    * @param added the columns after that relation's
    */
   private record Entry(
-      long oid, String schema, String relation, String kind, List<Field> own, List<Field> added) {
-
-    String name() {
-      return kind.equals("i") ? relation + KEY_SUFFIX : relation;
+      long oid,
+      String schema,
+      String relation,
+      String name,
+      String kind,
+      List<Field> own,
+      List<Field> added) {
+    Entry(
+        long oid, String schema, String relation, String kind, List<Field> own, List<Field> added) {
+      this(oid, schema, relation, relation, kind, own, added);
     }
 
     int columns() {
@@ -53,14 +63,40 @@ final class CatalogTables {
     }
   }
 
+  /** A row of pg_index. A table's key has one too. */
+  private record ListedIndex(long oid, Table table, TableIndex index, boolean isKey) {
+    static Stream<ListedIndex> of(Table table) {
+      TableIndex key = new TableIndex(table.name() + KEY_SUFFIX, table.key());
+      return Stream.concat(
+          Stream.of(new ListedIndex(RelationOids.of(table) + RelationOids.INDEX, table, key, true)),
+          table.indexes().stream()
+              .map(index -> new ListedIndex(RelationOids.of(table, index), table, index, false)));
+    }
+
+    String numbers() {
+      return index.columns().stream().map(at -> String.valueOf(at + 1)).collect(joining(" "));
+    }
+
+    String names() {
+      return index.columnNames(table).stream()
+          .map(Identifiers::quoteIfNeeded)
+          .collect(joining(", "));
+    }
+
+    Entry entry(List<Field> fields) {
+      List<Field> own =
+          index.columns().stream().map(at -> at == TableIndex.SEQ ? SEQ : fields.get(at)).toList();
+      return new Entry(oid, "public", table.name(), index.name(), "i", own, List.of());
+    }
+  }
+
   private record Attribute(Entry of, int number, Field field) {}
 
   private CatalogTables() {}
 
   static List<SystemTable> all() {
     return List.of(
-        Listing.streaming(
-                "pg_catalog._tables", (state, _) -> state.catalog().tables().values().stream())
+        Listing.streaming("pg_catalog._tables", (state, _) -> tables(state))
             .oid("relid", RelationOids::of)
             .oid("index_oid", table -> RelationOids.of(table) + RelationOids.INDEX)
             .oid("constraint_oid", table -> RelationOids.of(table) + RelationOids.CONSTRAINT)
@@ -72,6 +108,16 @@ final class CatalogTables {
                 "key_names",
                 table ->
                     key(table, i -> Identifiers.quoteIfNeeded(table.fields().get(i).name()), ", ")),
+        Listing.streaming(
+                "pg_catalog._indexes", (state, _) -> tables(state).flatMap(ListedIndex::of))
+            .oid("relid", one -> RelationOids.of(one.table))
+            .oid("index_oid", ListedIndex::oid)
+            .relation("name", one -> one.table.name())
+            .relation("index_name", one -> one.index.name())
+            .flag("is_key", ListedIndex::isKey)
+            .number("keys", one -> one.index.columns().size())
+            .text("key_numbers", ListedIndex::numbers)
+            .text("key_names", ListedIndex::names),
         DefinitionTables.views(
             "pg_catalog._views",
             listing -> listing.oid("relid", shown -> RelationOids.of(shown.view()))),
@@ -92,7 +138,26 @@ final class CatalogTables {
             .number("attnum", Attribute::number)
             .number("digits", column -> column.field.type().precision())
             .number("scale", column -> column.field.type().scale())
-            .flag("attnotnull", column -> column.of.kind.equals("r") && column.field.notNull()));
+            .flag("attnotnull", column -> column.of.kind.equals("r") && column.field.notNull())
+            .textOrNull("default_text", CatalogTables::shownDefault));
+  }
+
+  private static Stream<Table> tables(LedgerState state) {
+    return state.catalog().tables().values().stream().map(Table::visible);
+  }
+
+  /** As PostgreSQL shows it. */
+  private static @Nullable String shownDefault(Attribute column) {
+    String value = column.field.defaultValue();
+    Kind kind = column.field.type().kind();
+    if (value == null || !column.of.kind.equals("r")) {
+      return null;
+    } else if (kind == Kind.BOOL) {
+      return String.valueOf(value.equals("t"));
+    }
+    return kind.isNumber() && value.matches("[0-9.]+")
+        ? value
+        : "'" + value.replace("'", "''") + "'::" + (kind == Kind.CHAR ? Type.TEXT : Type.of(kind));
   }
 
   private static String key(Table table, Function<Integer, String> column, String separator) {
@@ -101,7 +166,7 @@ final class CatalogTables {
 
   private static Stream<Entry> entries(LedgerState state) {
     return Stream.concat(
-        state.catalog().tables().values().stream().flatMap(CatalogTables::entriesOf),
+        tables(state).flatMap(CatalogTables::entriesOf),
         state.catalog().views().all().stream()
             .map(
                 view ->
@@ -121,7 +186,6 @@ final class CatalogTables {
     table
         .key()
         .forEach(i -> fields.set(i, new Field(fields.get(i).name(), fields.get(i).type(), true)));
-    List<Field> key = table.key().stream().map(fields::get).toList();
     Stream<Entry> latest =
         table.isVersioned()
             ? Stream.of(
@@ -130,9 +194,8 @@ final class CatalogTables {
     Stream<Entry> usual =
         Stream.of(
             new Entry(oid, "public", name, "r", fields, List.of()),
-            new Entry(oid + RelationOids.INDEX, "public", name, "i", key, List.of()),
             new Entry(oid + RelationOids.RAW, "raw", name, "v", fields, OF_RAW),
             new Entry(oid + RelationOids.EXCLUDED, "excluded", name, "v", fields, OF_EXCLUDED));
-    return Stream.concat(usual, latest);
+    return Streams.concat(usual, ListedIndex.of(table).map(index -> index.entry(fields)), latest);
   }
 }

@@ -17,6 +17,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.overlay.SpareVoters;
 import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.repair.Redundancy;
 import winnow.verdict.shard.RangePlacement;
@@ -41,17 +42,17 @@ public final class Census {
       int lackedRanges,
       List<Long> lostTables,
       List<Integer> unreached) {
-    Stock(
+    public Stock(
         boolean canVote, @Nullable Integer lackedExtents, int lackedRanges, List<Long> lostTables) {
       this(canVote, lackedExtents, lackedRanges, lostTables, List.of());
     }
 
-    Stock cutOffFrom(List<Integer> members) {
+    public Stock cutOffFrom(List<Integer> members) {
       return new Stock(canVote, lackedExtents, lackedRanges, lostTables, members);
     }
 
     /** Whether a node that has started is ready for its share of the work. */
-    boolean hasCaughtUp(boolean isVoter) {
+    public boolean hasCaughtUp(boolean isVoter) {
       return (canVote || !isVoter) && lackedExtents != null && lackedRanges == 0;
     }
   }
@@ -73,7 +74,7 @@ public final class Census {
     this.rangeCopies = rangeCopies;
   }
 
-  static void serve(Host host, Ledger ledger, Supplier<CompletableFuture<Stock>> stock) {
+  public static void serve(Host host, Ledger ledger, Supplier<CompletableFuture<Stock>> stock) {
     host.network()
         .serve(
             Ask.class,
@@ -147,7 +148,7 @@ public final class Census {
   }
 
   /** Which nodes the others could do without. One that is restarting counts as gone already. */
-  static CompletableFuture<StopCheck> stopCheck(Host host, LedgerState state) {
+  public static CompletableFuture<StopCheck> stopCheck(Host host, LedgerState state) {
     return take(host, state, new Ask(true), ASK_MILLIS + Unreached.TRY_MILLIS)
         .thenApply(
             census ->
@@ -157,7 +158,7 @@ public final class Census {
   }
 
   /** The tables with rows of which no holder has a sound copy. */
-  List<Long> lostTables() {
+  public List<Long> lostTables() {
     return stocks.values().stream()
         .flatMap(stock -> stock.lostTables.stream())
         .distinct()
@@ -166,7 +167,7 @@ public final class Census {
   }
 
   /** Copies of key ranges that no such node is meant to have. */
-  static long missingRanges(LedgerState state, int wanted, IntPredicate counts) {
+  public static long missingRanges(LedgerState state, int wanted, IntPredicate counts) {
     long missing = 0;
     for (KeyMap.Range range : state.keyMap().ranges()) {
       missing += Math.max(0, wanted - range.copies().stream().filter(counts::test).count());
@@ -183,6 +184,7 @@ public final class Census {
     Cluster cluster = state.cluster();
     Redundancy whole = Redundancy.of(state, this::isWhole);
     return cluster.hasItsVoters()
+        && cluster.voters().size() >= SpareVoters.wantedVoters(cluster)
         && cluster.joining().stream().noneMatch(member -> member.up() && member.writable())
         && ZoneRule.of(cluster).allowsVoters(cluster.voters())
         && readyVoters() == cluster.voters().size()

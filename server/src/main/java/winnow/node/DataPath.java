@@ -1,20 +1,20 @@
 package winnow.node;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import winnow.base.host.Host;
 import winnow.cluster.lag.LagWatch;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.overlay.Overlay;
 import winnow.cluster.time.StampKeeper;
 import winnow.rows.freeze.Freezer;
+import winnow.rows.freeze.SegmentWorkers;
 import winnow.rows.ingest.HolderLinks;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.Writer;
 import winnow.rows.repair.Repair;
 import winnow.rows.store.DiskHealth;
 import winnow.rows.store.LocalStore;
-import winnow.rows.store.Store;
 import winnow.verdict.round.Reports;
 import winnow.verdict.round.Sequencer;
 import winnow.verdict.shard.Judging;
@@ -24,15 +24,17 @@ import winnow.verdict.shard.KeyLookup;
  * The parts of a node that a row passes through, wired alike on a machine and in the simulator.
  *
  * @param host with the overlay as its network, for the parts that are built on these
+ * @param stock counts a key range as lacked also if it is short of the given sequence number
  */
 public record DataPath(
     Host host,
     Ingest ingest,
-    Store store,
+    LocalStore store,
+    SegmentWorkers workers,
     KeyLookup lookup,
     Repair repair,
     DiskHealth disk,
-    Supplier<CompletableFuture<Census.Stock>> stock) {
+    LongFunction<CompletableFuture<Census.Stock>> stock) {
   public static DataPath start(Host machine, Ledger ledger) {
     Host host = Overlay.start(machine, ledger);
     LagWatch.start(host, ledger);
@@ -41,12 +43,12 @@ public record DataPath(
     LocalStore store = LocalStore.start(host, ledger);
     Judging judging = Judging.start(host, ledger, store, store.health().room(), reports);
     HolderLinks.start(host, ledger);
-    Freezer.start(host, ledger, store);
+    SegmentWorkers workers = Freezer.start(host, ledger, store);
     Repair repair = Repair.start(host, ledger, store);
-    Supplier<CompletableFuture<Census.Stock>> stock =
-        () ->
+    LongFunction<CompletableFuture<Census.Stock>> stock =
+        seq ->
             judging
-                .lackedRanges()
+                .lackedRanges(seq)
                 .thenApply(
                     ranges ->
                         new Census.Stock(
@@ -54,12 +56,13 @@ public record DataPath(
                             repair.shortfall(),
                             ranges,
                             repair.lostTables()));
-    TableSizes.serve(host, ledger, store.shelf(), judging);
-    Census.serve(host, ledger, stock);
+    TableSizes.serve(host, ledger, store.extentFiles(), judging);
+    Census.serve(host, ledger, () -> stock.apply(0));
     return new DataPath(
         host,
         Writer.start(host, ledger, judging.writersReports()),
         store,
+        workers,
         judging,
         repair,
         store.health(),

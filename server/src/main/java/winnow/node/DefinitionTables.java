@@ -1,6 +1,6 @@
 package winnow.node;
 
-import static winnow.query.sql.catalog.RelationOids.id;
+import static winnow.query.sql.RelationOids.id;
 
 import java.util.List;
 import java.util.function.Function;
@@ -8,10 +8,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.base.row.Field;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.ChangeLog;
+import winnow.cluster.ledger.catalog.View;
 import winnow.door.session.role.Access;
 import winnow.query.sql.Schemas;
 import winnow.query.sql.ViewText;

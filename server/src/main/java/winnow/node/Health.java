@@ -11,16 +11,19 @@ import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Member.Lack;
 import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.overlay.SpareVoters;
 import winnow.cluster.overlay.ZoneRule;
-import winnow.door.session.definition.LifetimeRules;
+import winnow.door.bucket.Checkpointer;
+import winnow.door.definition.LifetimeRules;
 import winnow.door.session.upgraded.OldTables;
+import winnow.door.sink.SinkWriters;
 import winnow.node.Lookout.Outlook;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.rows.repair.Redundancy;
@@ -189,12 +192,14 @@ final class Health {
       }
     }
     LifetimeRules.clockAlarm(state.catalog()).ifPresent(alarms::add);
+    Checkpointer.alarm(host, state).ifPresent(alarms::add);
+    alarms.addAll(SinkWriters.alarms(state, shown));
     long waitedMillis = lag.millis();
     if (waitedMillis >= ALARMING_AGE_MILLIS) {
       alarms.add("rows have waited " + waitedMillis / 1000 + " s for their verdicts");
     }
     for (Member member : state.cluster().members().values()) {
-      Member.LagCause cause = member.lagging();
+      Member.LagCause cause = member.slowness();
       if (cause != null && state.cluster().lags(member.id())) {
         alarms.add("node %d lags its peers because of its %s".formatted(member.id(), cause.word()));
       }
@@ -261,7 +266,7 @@ final class Health {
     }
     // While a voter is being replaced, there is one too many.
     List<Integer> voters = state.cluster().voters();
-    if (voters.size() <= state.cluster().wantedVoters() && !rule.allowsVoters(voters)) {
+    if (voters.size() <= SpareVoters.wantedVoters(state.cluster()) && !rule.allowsVoters(voters)) {
       alarms.add("most voters are in one zone");
     }
     return alarms;

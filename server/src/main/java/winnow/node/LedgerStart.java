@@ -12,8 +12,8 @@ import winnow.base.net.NettyNetwork;
 import winnow.base.net.Secrets;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.raft.NodePaths;
 import winnow.cluster.raft.RaftLedger;
+import winnow.cluster.raft.log.NodePaths;
 import winnow.cluster.raft.membership.VoterRecord;
 
 /**

@@ -25,11 +25,13 @@ final class LevelFile {
   private LevelFile() {}
 
   /**
-   * @param stop is called once the cluster's level is above this release's
+   * @param stop is called once the cluster's level is above this release's, or if nodes of an
+   *     earlier release run it at level 1
    */
   static void follow(Disk disk, Consumer<WinnowException> stop) {
     int saved = read(disk);
     Release.OWN.requireFitFor(saved);
+    ClusterLevel.onOldPeer(() -> stop.accept(amongOldNodes()));
     ClusterLevel.begin(
         saved,
         level -> {
@@ -40,6 +42,24 @@ final class LevelFile {
             stop.accept(tooOld);
           }
         });
+  }
+
+  /**
+   * For a node whose ledger has been read through a majority, so that it would have been stopped if
+   * an earlier release led. The folders of a stopped cluster may still be at level 1. They leave it
+   * here, and a node of 0.6.0 that hears of that stops. The ledger's own level waits for FINALIZE.
+   */
+  static void leaveFirstLevel() {
+    ClusterLevel.reached(ClusterLevel.LOWEST);
+  }
+
+  private static WinnowException amongOldNodes() {
+    return new WinnowException(
+        SqlState.NOT_SUPPORTED,
+        "other nodes run an earlier release at level 1, and release %s cannot run beside them"
+            .formatted(Release.OWN.name()),
+        "Start this node with their release, upgrade to 0.7.0, and run ALTER CLUSTER FINALIZE"
+            + " UPGRADE first. Or stop all nodes, and start them all with this release.");
   }
 
   /** Without a sound file, the first peer or the ledger tells the level. */

@@ -5,15 +5,19 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
+import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Effort;
 import winnow.base.row.Field;
 import winnow.base.row.LongColumn;
@@ -24,7 +28,7 @@ import winnow.query.sql.Schemas;
 import winnow.query.sql.catalog.SystemTable;
 
 /** A system table, declared column by column, with one row for each item. */
-final class Listing<T> implements SystemTable {
+public final class Listing<T> implements SystemTable {
   /** What an item takes until its row is made, beside the texts that the catalog holds anyway. */
   private static final int ITEM_BYTES = 64;
 
@@ -50,7 +54,7 @@ final class Listing<T> implements SystemTable {
   }
 
   /** For items that are too many to make at once. */
-  static <T> Listing<T> streaming(
+  public static <T> Listing<T> streaming(
       String qualifiedName, BiFunction<LedgerState, Schemas, Stream<T>> items) {
     return new Listing<>(qualifiedName, items);
   }
@@ -62,7 +66,7 @@ final class Listing<T> implements SystemTable {
   }
 
   /** The name of the table or view that the row is about, or of its key. */
-  Listing<T> relation(String column, Function<T, String> value) {
+  public Listing<T> relation(String column, Function<T, String> value) {
     identifiers.put(fields.size(), Identifier.NAME);
     return text(column, value);
   }
@@ -79,7 +83,7 @@ final class Listing<T> implements SystemTable {
     return text(column, value);
   }
 
-  Listing<T> number(String column, ToLongFunction<T> value) {
+  public Listing<T> number(String column, ToLongFunction<T> value) {
     return longs(column, Type.INT8, value);
   }
 
@@ -95,6 +99,21 @@ final class Listing<T> implements SystemTable {
     texts.add(value);
     fields.add(new Field(column, Type.TEXT, true));
     columns.add(all -> BytesColumn.of(all.stream().map(value).toArray(String[]::new)));
+    return this;
+  }
+
+  Listing<T> textOrNull(String column, Function<T, @Nullable String> value) {
+    texts.add(item -> Objects.requireNonNullElse(value.apply(item), ""));
+    fields.add(new Field(column, Type.TEXT, false));
+    columns.add(
+        all -> {
+          ColumnBuilder values = new ColumnBuilder(Type.Form.BYTES, all.size());
+          for (T item : all) {
+            Optional.ofNullable(value.apply(item))
+                .ifPresentOrElse(values::addString, values::addNull);
+          }
+          return values.build();
+        });
     return this;
   }
 

@@ -9,13 +9,13 @@ import winnow.base.host.Network;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
-import winnow.cluster.raft.Absentees;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.raft.restart.Absentees;
 import winnow.door.session.role.Access;
 
 /**

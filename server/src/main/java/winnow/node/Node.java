@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ import winnow.base.host.Disk;
 import winnow.base.host.Host;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
+import winnow.base.host.RightOfWay;
 import winnow.base.net.Addresses;
 import winnow.base.net.CertificateWatch;
 import winnow.base.net.Credentials;
@@ -26,17 +28,26 @@ import winnow.base.net.Secrets;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.StoredSink;
 import winnow.cluster.ledger.Volumes;
 import winnow.cluster.raft.RaftLedger;
+import winnow.cluster.time.Stamps;
+import winnow.door.backup.CutPoint;
+import winnow.door.bucket.Checkpointer;
+import winnow.door.bucket.S3Buckets;
+import winnow.door.definition.LifetimeRules;
 import winnow.door.http.HttpServer;
+import winnow.door.kafka.KafkaOutlet;
 import winnow.door.kafka.Subscribers;
+import winnow.door.lake.LakeOutlet;
 import winnow.door.pgwire.PgServer;
 import winnow.door.session.Sessions;
-import winnow.door.session.definition.LifetimeRules;
 import winnow.door.session.role.Roles;
 import winnow.door.session.socket.Door;
-import winnow.node.rehearsal.Rehearsal;
-import winnow.query.engine.Queries;
+import winnow.door.sink.SinkNode;
+import winnow.door.sink.SinkWriters;
+import winnow.door.statement.Statements;
+import winnow.query.engine.LocalQueryEngine;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.verdict.round.Lag;
 
@@ -82,13 +93,18 @@ public final class Node {
       PrometheusMeterRegistry meters = MeterHelp.registry();
       NettyNetwork network =
           new NettyNetwork(config.listenAt(NodeConfig.LINK_PORT_OFFSET), credentials, meters);
-      Host host = new Machine(disk, network, config.settings(), meters, Node::halt);
+      Machine host = new Machine(disk, network, config.settings(), meters, Node::halt);
+      Rehearsal rehearsal = Rehearsal.prepare(host, config.folder());
       if (certificates != null) {
         certificates.start(host);
       }
       StartReport report = new StartReport(config, host, certificates);
       RaftLedger ledger = report.during(() -> LedgerStart.of(config, host, network));
-      Rehearsal.whenDue(host, ledger, config.folder());
+      LevelFile.leaveFirstLevel();
+      RightOfWay.start(
+          host,
+          () -> (double) host.cores() / ledger.state().cluster().nodesOnMachineOf(ledger.self()));
+      rehearsal.whenDue(ledger);
       if (secrets != null) {
         Roles.ensureAdmin(ledger, secrets.firstPassword());
       }
@@ -136,17 +152,42 @@ public final class Node {
             .flag("retrying_rejected", Subscribers.Status::retrying)
             .text("format", status -> status.subscription().format().name())
             .text("map", status -> status.subscription().option("map", "")));
+    system.add(StorageTable.of(host));
+    system.add(SinkTable.of(host, new Stamps(host, ledger)));
     system.add(Meters.table(host, health));
     system.addAll(DefinitionTables.all());
     system.addAll(ProjectionTables.all(host.network(), ledger));
     system.addAll(CatalogTables.all());
     system.add(new StatActivity());
-    Queries engine = Queries.start(host, ledger, data.store(), data.lookup(), system);
+    LocalQueryEngine engine =
+        LocalQueryEngine.start(host, ledger, data.store(), data.lookup(), system);
     Sessions sessions =
-        Sessions.start(host, ledger, lag, data.ingest(), TimedQueries.of(host, engine));
+        Sessions.start(
+            host, ledger, lag, data.ingest(), TimedQueries.of(host, engine), Statements::prepare);
     sessions.backends().serve();
+    sessions.lease().serve();
     subscribers.start(sessions);
-    LifetimeRules.start(sessions);
+    SinkNode ofSinks = SinkNode.of(sessions);
+    SinkWriters.start(
+        ofSinks,
+        sink ->
+            switch (sink.destination()) {
+              case StoredSink.Topic topic ->
+                  KafkaOutlet.open(sessions, subscribers.secrets(), sink, topic);
+              case StoredSink.Lake lake ->
+                  LakeOutlet.open(ofSinks, subscribers.secrets(), sink, lake);
+            });
+    LifetimeRules rules = LifetimeRules.start(sessions);
+    Checkpointer.start(
+        host,
+        ledger,
+        data.store(),
+        data.workers(),
+        S3Buckets.start(host, ledger, subscribers.secrets()),
+        rules::pastKeepLocal,
+        () ->
+            CompletableFuture.runAsync(
+                () -> CutPoint.settleTimes(sessions), Thread::startVirtualThread));
     beforeDoors.run();
     SslContext tls = credentials == null ? null : credentials.forAcceptingClients();
     List<Door> doors =
@@ -158,7 +199,7 @@ public final class Node {
                 tls),
             PgServer.start(host, sessions, Addresses.resolve(config.listen()), tls));
     Activation.start(host, ledger, data.disk()::works);
-    RestartMark mark = new RestartMark(host, ledger, data.stock());
+    RestartMark mark = RestartMark.start(host, ledger, data.stock());
     return new Serving(
         doors, system, new OrderlyStop(host, ledger, mark, doors, engine::isWorking));
   }

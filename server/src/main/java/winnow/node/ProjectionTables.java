@@ -11,17 +11,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
 import winnow.base.row.Table;
+import winnow.base.row.TableIndex;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.View;
-import winnow.query.engine.kept.GroupMessages.ViewCopy;
-import winnow.query.engine.kept.KeptAggregate;
-import winnow.query.engine.kept.ViewLayouts;
-import winnow.query.engine.learn.LearningMessages;
-import winnow.query.engine.learn.ProjectionCopies;
+import winnow.cluster.ledger.catalog.Indexes;
+import winnow.cluster.ledger.catalog.View;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.projection.GroupMessages.ViewCopy;
+import winnow.query.projection.KeptAggregate;
+import winnow.query.projection.Projections;
+import winnow.query.projection.learn.LearningMessages;
+import winnow.query.projection.learn.ProjectionCopies;
 import winnow.query.sql.catalog.SystemTable;
 
 /**
@@ -33,7 +35,7 @@ final class ProjectionTables {
 
   /** The view is null if it is learnt, and the table if the user may not see that. */
   private record Listed(
-      ViewLayouts.Entry entry,
+      Projections.Entry entry,
       @Nullable View view,
       @Nullable Table table,
       ProjectionCopies copies,
@@ -41,6 +43,15 @@ final class ProjectionTables {
       long watermark) {
     KeptAggregate shown() {
       return entry.layout().shown();
+    }
+
+    String indexName() {
+      return table == null
+          ? ""
+          : table.indexes().stream()
+              .filter(index -> Indexes.idOf(table, index) == entry.id())
+              .map(TableIndex::name)
+              .collect(Collectors.joining(", "));
     }
 
     /** Those that the expressions read, in their order. */
@@ -51,7 +62,9 @@ final class ProjectionTables {
               .map(Expr::columns)
               .flatMapToInt(BitSet::stream)
               .distinct()
-              .mapToObj(at -> at == 0 ? "_seq" : table.fields().get(at + Plan.Scan.SEQ).name())
+              .map(KeptAggregate::scanned)
+              .filter(at -> at >= Plan.Scan.SEQ)
+              .mapToObj(at -> at == Plan.Scan.SEQ ? "_seq" : table.fields().get(at).name())
               .collect(Collectors.joining(", "));
     }
   }
@@ -60,12 +73,12 @@ final class ProjectionTables {
 
   private final Network network;
   private final Ledger ledger;
-  private final ViewLayouts projections;
+  private final Projections projections;
 
   private ProjectionTables(Network network, Ledger ledger) {
     this.network = network;
     this.ledger = ledger;
-    projections = new ViewLayouts(ledger);
+    projections = new Projections(ledger);
   }
 
   static List<SystemTable> all(Network network, Ledger ledger) {
@@ -75,6 +88,7 @@ final class ProjectionTables {
             .number("id", one -> Math.abs(one.entry.id()))
             .flag("learnt", one -> one.entry.isLearnt())
             .text("view_name", one -> one.view == null ? "" : one.view.name())
+            .text("index_name", Listed::indexName)
             .text("table_name", one -> one.table == null ? "" : one.table.name())
             .flag("latest", one -> one.entry.layout().subtracts())
             .text("key_columns", one -> one.columns(one.shown().keys().stream()))
@@ -121,7 +135,11 @@ final class ProjectionTables {
                         copies.getOrDefault(entry.id(), List.of()), entry.slices()),
                     uses.getOrDefault(entry.id(), 0L),
                     state.watermark()))
-        .filter(one -> one.view != null || state.learnt().containsKey(-one.entry.id()));
+        .filter(
+            one ->
+                one.view != null
+                    || state.learnt().containsKey(-one.entry.id())
+                    || !one.indexName().isEmpty());
   }
 
   /** None if the leader cannot be asked. */

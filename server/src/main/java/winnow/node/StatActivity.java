@@ -14,7 +14,7 @@ import winnow.base.row.Type;
 import winnow.cluster.ledger.LedgerState;
 import winnow.door.session.backend.Backend;
 import winnow.door.session.backend.Backend.Activity;
-import winnow.query.exec.Streams;
+import winnow.query.exec.vector.Streams;
 import winnow.query.sql.Schemas;
 import winnow.query.sql.catalog.SystemTable;
 

@@ -18,7 +18,7 @@ import winnow.cluster.overlay.ZoneRule;
 import winnow.rows.store.WriteCapacity;
 
 /** Tells whether the cluster would go on serving if a node, or all nodes of a zone, stopped now. */
-final class StopCheck {
+public final class StopCheck {
   /**
    * A row of {@code sys.stops}.
    *
@@ -46,7 +46,7 @@ final class StopCheck {
   /**
    * @param stocks of the nodes that can be relied on
    */
-  StopCheck(LedgerState state, Map<Integer, Census.Stock> stocks) {
+  public StopCheck(LedgerState state, Map<Integer, Census.Stock> stocks) {
     this.stocks = stocks;
     cluster = state.cluster();
     stocks.forEach(

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,11 +28,12 @@ import winnow.cluster.ledger.Markers;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Segments;
+import winnow.cluster.ledger.Storage;
 import winnow.cluster.ledger.Volumes;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.ledger.catalog.Right;
-import winnow.cluster.ledger.catalog.RowFloor;
 import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.cluster.ledger.catalog.UnsavedKeys;
 import winnow.door.message.TimeSpelling;
@@ -67,10 +69,11 @@ final class SysTables {
       long extents,
       long covered,
       long excluded,
-      RowFloor floor,
+      ExpiryBound floor,
       long expired,
       long forgotten,
-      ClosedPeriod closed) {
+      ClosedPeriod closed,
+      long cold) {
     boolean isOpen() {
       return closed.closings().isEmpty();
     }
@@ -112,7 +115,7 @@ final class SysTables {
             .number("level", n -> ledger.state().releases().of(n.member.id()).level())
             .text(
                 "lagging",
-                n -> n.member.up() && n.member.lagging() != null ? n.member.lagging().word() : "")
+                n -> n.member.up() && n.member.slowness() != null ? n.member.slowness().word() : "")
             .flag("restarting", n -> n.member.restarting()),
         new Listing<>("stops", _ -> health.stops())
             .number("node", StopCheck.Answer::node)
@@ -158,7 +161,8 @@ final class SysTables {
             .text(
                 "closed_column",
                 t -> t.isOpen() ? "" : t.table.fields().get(t.closed.column()).name())
-            .text("closed_before", t -> t.isOpen() ? "" : t.closed.text(t.table, t.closed.bound())),
+            .text("closed_before", t -> t.isOpen() ? "" : t.closed.text(t.table, t.closed.bound()))
+            .number("cold_before", TableRow::cold),
         health.tableSizes(),
         Listing.streaming("sys.extents", (state, _) -> extents(state, volumes))
             .number("id", ExtentRow::id)
@@ -191,13 +195,18 @@ final class SysTables {
                     c.table.key().contains(c.index)
                         ? TimeSpelling.of(new OldTables(ledger.state()).withSpelling(c.table))
                             .word()
-                        : ""),
+                        : "")
+            .textOrNull("default_value", c -> c.field().defaultValue()),
         new Listing<>("roles", state -> state.catalog().roles().all())
             .text("name", StoredRole::name)
             .text(
                 "rights",
                 role -> role.rights().stream().map(Right::word).collect(Collectors.joining(",")))
-            .number("connection_limit", StoredRole::connectionLimit),
+            .number("connection_limit", StoredRole::connectionLimit)
+            .flag("login", role -> !role.barred())
+            .time(
+                "valid_until",
+                role -> Objects.requireNonNullElse(role.validUntilMicros(), Long.MAX_VALUE)),
         new Listing<KeyMap.Range>("key_ranges", s -> s.keyMap().ranges())
             .forEveryone()
             .number("hash_from", KeyMap.Range::from)
@@ -214,6 +223,7 @@ final class SysTables {
 
   private static Stream<ColumnRow> columns(LedgerState state) {
     return state.catalog().tables().values().stream()
+        .map(Table::visible)
         .flatMap(t -> IntStream.range(0, t.fields().size()).mapToObj(i -> new ColumnRow(t, i)));
   }
 
@@ -257,7 +267,7 @@ final class SysTables {
     Segments.Sums frozen = state.extents().everOf(table.id());
     Segments.Sums kept =
         ForgottenStubs.freedAt(state, table.id(), state.watermark()).extents().sumsOf(table.id());
-    RowFloor floor = state.catalog().floorOf(table.id());
+    ExpiryBound floor = state.catalog().floorOf(table.id());
     long unsaved = UnsavedKeys.of(state.catalog().properties(), table.id()).rows();
     return new TableRow(
         table,
@@ -273,7 +283,8 @@ final class SysTables {
         floor,
         floor.expired().rows() + unsaved,
         frozen.rows() - kept.rows() + unsaved,
-        state.catalog().closedOf(table.id()));
+        state.catalog().closedOf(table.id()),
+        Storage.coldIn(state, table.id()));
   }
 
   private static Stream<ExtentRow> extents(LedgerState state, Volumes volumes) {

@@ -13,15 +13,16 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Storage;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.rows.segment.Segment;
+import winnow.rows.store.ExtentFiles;
 import winnow.rows.store.FileId;
-import winnow.rows.store.Shelf;
 import winnow.verdict.index.KeyIndex;
 import winnow.verdict.shard.Judging;
 
 /** What each table takes on the nodes' disks. A node measures only when it is asked. */
-final class TableSizes {
+public final class TableSizes {
   /**
    * @param rows in logs and segments
    * @param keys in stubs and key shards
@@ -47,20 +48,20 @@ final class TableSizes {
 
   private final Host host;
   private final Ledger ledger;
-  private final Shelf shelf;
+  private final ExtentFiles extentFiles;
   private final Judging judging;
   private Measured last = new Measured(Map.of());
   private long reuseUntilMillis = Long.MIN_VALUE;
 
-  private TableSizes(Host host, Ledger ledger, Shelf shelf, Judging judging) {
+  private TableSizes(Host host, Ledger ledger, ExtentFiles extentFiles, Judging judging) {
     this.host = host;
     this.ledger = ledger;
-    this.shelf = shelf;
+    this.extentFiles = extentFiles;
     this.judging = judging;
   }
 
-  static void serve(Host host, Ledger ledger, Shelf shelf, Judging judging) {
-    TableSizes sizes = new TableSizes(host, ledger, shelf, judging);
+  public static void serve(Host host, Ledger ledger, ExtentFiles extentFiles, Judging judging) {
+    TableSizes sizes = new TableSizes(host, ledger, extentFiles, judging);
     host.network()
         .serve(
             Measure.class,
@@ -68,7 +69,7 @@ final class TableSizes {
             (_, _) -> CompletableFuture.completedFuture(sizes.recent()));
   }
 
-  static SystemTable listing(Host host) {
+  public static SystemTable listing(Host host) {
     return Listing.streaming("sys.table_sizes", (state, _) -> askAll(host, state))
         .relation("name", Row::table)
         .number("row_bytes", row -> row.bytes.rows)
@@ -105,7 +106,7 @@ final class TableSizes {
   /** Tables share a shard's files, so each counts for its share of the keys. */
   private Measured measure() {
     Map<Long, DiskBytes> sizes = new TreeMap<>();
-    shelf.files().forEach(file -> sizes.merge(file.table(), measure(file), DiskBytes::plus));
+    extentFiles.files().forEach(file -> sizes.merge(file.table(), measure(file), DiskBytes::plus));
     for (KeyIndex index : judging.indexes()) {
       double bytesPerKey = (double) index.diskBytes() / Math.max(1, index.keys());
       index
@@ -120,7 +121,7 @@ final class TableSizes {
 
   private DiskBytes measure(FileId id) {
     try {
-      if (id.segment() && ledger.state().catalog().floorOf(id.table()).freed() > 0) {
+      if (id.segment() && Storage.stubsIn(ledger.state(), id.table()) > 0) {
         try (Segment segment = Segment.openUnmapped(host.disk().open(id.path()))) {
           long bytes = segment.sizeBytes();
           return segment.isStub() ? new DiskBytes(0, bytes) : new DiskBytes(bytes, 0);

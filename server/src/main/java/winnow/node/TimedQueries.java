@@ -11,8 +11,9 @@ import winnow.base.host.Host;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.RunningReads;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.query.coordination.QueryContext;
 import winnow.query.engine.QueryEngine;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.schedule.Priority;
@@ -38,12 +39,17 @@ record TimedQueries(QueryEngine engine, Timer timer) implements QueryEngine {
   }
 
   @Override
+  public boolean readsColumn(Catalog catalog, String sql, long table, int column) {
+    return engine.readsColumn(catalog, sql, table, column);
+  }
+
+  @Override
   public Prepared forOutsider(Catalog catalog, Prepared query) {
     return engine.forOutsider(catalog, query);
   }
 
   @Override
-  public Batches execute(Prepared query, Batch arguments, Context context) {
+  public Batches execute(Prepared query, Batch arguments, QueryContext context) {
     long start = System.nanoTime();
     Batches rows = engine.execute(query, arguments, context);
     return query.tables().isEmpty() ? rows : new Timed(rows, timer, System.nanoTime() - start);

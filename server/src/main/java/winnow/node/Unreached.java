@@ -8,8 +8,8 @@ import winnow.base.host.Host;
 import winnow.cluster.ledger.Cluster;
 
 /** Finds the members that are up, but that this node cannot reach. */
-final class Unreached {
-  static final long TRY_MILLIS = 1000;
+public final class Unreached {
+  public static final long TRY_MILLIS = 1000;
 
   private Unreached() {}
 
@@ -17,7 +17,7 @@ final class Unreached {
    * The voters are tried, since followers may never need each other until their leader stops. For
    * the rest it goes by recent calls, so that a large cluster does not open every link.
    */
-  static CompletableFuture<List<Integer>> find(Host host, Cluster cluster) {
+  public static CompletableFuture<List<Integer>> find(Host host, Cluster cluster) {
     Set<Integer> silent = new ConcurrentSkipListSet<>();
     long millis = host.patience().millis(TRY_MILLIS);
     CompletableFuture<?>[] tries =

@@ -24,6 +24,7 @@ import winnow.lab.runs.RunsBench;
     },
     subcommands = {
       ReportsBench.class,
+      CostsBench.class,
       AmendmentsBench.class,
       HeavyBench.class,
       LookupsBench.class,

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import winnow.lab.cluster.Latency;
 
-/** How long calls take during a rolling restart, if their own node does not send them away. */
+/** How long calls take while nodes are away, if their own node does not send them away. */
 final class Bystanders {
   private static final long NOTABLE_NANOS = 200_000_000;
 

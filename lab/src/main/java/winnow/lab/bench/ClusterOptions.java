@@ -19,6 +19,9 @@ final class ClusterOptions {
   @Option(names = "--nodes", description = "Nodes to start.")
   int nodes = 5;
 
+  @Option(names = "--zones", description = "Zones to spread them over; 0 for none.")
+  int zones;
+
   @Option(names = "--memory", description = "Each node's memory.")
   String memory = "2g";
 
@@ -42,6 +45,7 @@ final class ClusterOptions {
     System.out.printf("Starting %d nodes of %s in %s%n", nodes, memory, dir);
     ProcessCluster cluster =
         new ProcessCluster(dir, nodes, port == 0 ? ProcessCluster.freePort(nodes) : port, Map.of());
-    return new Target(cluster.up(memory, settings).endpoints(), cluster, keep);
+    String[] options = zones == 0 ? new String[0] : new String[] {"--zones=" + zones};
+    return new Target(cluster.up(memory, settings, options).endpoints(), cluster, keep);
   }
 }

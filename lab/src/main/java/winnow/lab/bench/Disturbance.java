@@ -1,11 +1,15 @@
 package winnow.lab.bench;
 
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
 import org.postgresql.copy.CopyIn;
 import winnow.lab.cluster.Client;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 import winnow.lab.cluster.SystemTables;
@@ -19,6 +23,10 @@ enum Disturbance {
   NONE,
   KILL,
   KILL_LEADER,
+  /** The nodes of the leader's zone are paused, and go on 15 s later. */
+  PAUSE_ZONE,
+  /** They are killed, and started again 15 s later. */
+  KILL_ZONE,
   /** {@code winnow cluster restart}. */
   RESTART,
   /** Rows fall due ten times as fast. This one is a matter of {@link Pace}. */
@@ -38,6 +46,7 @@ enum Disturbance {
   GIANT_COPY;
 
   static final String GIANT_TABLE = "trades_giant";
+  private static final long ZONE_AWAY_MILLIS = 15_000;
   private static final int STATEMENT_ROWS = 50_000;
   private static final int GIANT_TIMEOUT_SECONDS = 3600;
 
@@ -75,6 +84,10 @@ enum Disturbance {
         kill(target);
         return;
       }
+      case PAUSE_ZONE, KILL_ZONE -> {
+        loseZone(target, figures.bystanders);
+        return;
+      }
       case RESTART -> {
         restart(target, figures.bystanders);
         return;
@@ -105,6 +118,27 @@ enum Disturbance {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    bystanders.end();
+  }
+
+  private void loseZone(Target target, Bystanders bystanders) throws SQLException {
+    ProcessCluster cluster = own(target);
+    List<Integer> zone = SystemTables.leadersZone(target.endpoints());
+    System.out.printf("%s of the nodes %s at %s%n", this, zone, Instant.now());
+    bystanders.begin();
+    if (this == KILL_ZONE) {
+      cluster.kill(Ints.toArray(zone));
+    } else {
+      zone.forEach(cluster::pause);
+    }
+    Pause.millis(ZONE_AWAY_MILLIS);
+    System.out.println("They return at " + Instant.now());
+    if (this == KILL_ZONE) {
+      cluster.startTogether(zone);
+    } else {
+      zone.forEach(cluster::resume);
+    }
+    Pause.millis(ZONE_AWAY_MILLIS);
     bystanders.end();
   }
 

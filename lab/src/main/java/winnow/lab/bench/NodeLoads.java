@@ -126,6 +126,11 @@ final class NodeLoads implements AutoCloseable {
         .toList();
   }
 
+  /** How fast a meter grew over the whole phase, on all nodes together. */
+  double perSecond(String meter) {
+    return since(atStart).stream().mapToDouble(span -> span.perSecond(meter)).sum();
+  }
+
   /** Over the whole phase. */
   Spending spending() {
     return spending(since(atStart));

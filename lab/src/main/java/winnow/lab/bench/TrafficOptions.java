@@ -96,7 +96,7 @@ final class TrafficOptions {
   @Option(
       names = "--disturb",
       description =
-          "In the last quarter: kill, kill_leader, burst, replay, scatter, scatter_copy, hot_key or"
+          "In the last quarter: kill, kill_leader, pause_zone, kill_zone, burst, replay, scatter, scatter_copy, hot_key or"
               + " giant_copy.")
   Disturbance disturbance = Disturbance.NONE;
 

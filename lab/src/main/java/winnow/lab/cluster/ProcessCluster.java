@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,6 +77,14 @@ public final class ProcessCluster implements AutoCloseable {
         "start",
         "--dir=" + dir,
         "--node=" + node);
+  }
+
+  /** None may serve until a majority is there. */
+  public void startTogether(Collection<Integer> some) {
+    try (Crew crew = new Crew()) {
+      crew.await(
+          some.stream().map(node -> crew.start("start node " + node, () -> start(node))).toList());
+    }
   }
 
   /** Has a node run another build from its next start on. The words start that build's command. */
@@ -183,13 +192,21 @@ public final class ProcessCluster implements AutoCloseable {
   }
 
   private static void awaitEnd(ProcessHandle process) {
-    // The threads of a killed process end, and its sockets close, well before it is reaped.
-    while (process.isAlive()) {
-      String[] threads = Path.of("/proc/" + process.pid(), "task").toFile().list();
-      if (threads != null && threads.length <= 1) {
-        return;
-      }
+    while (process.isAlive() && !waitsToBeReaped(process)) {
       Pause.millis(5);
+    }
+  }
+
+  /**
+   * Reaping can come long after the end. The last thread to end closes the sockets and files, and
+   * only after it has freed the memory, so one thread alone does not show that they are closed.
+   */
+  private static boolean waitsToBeReaped(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid(), "status"));
+      return status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    } catch (IOException reapedOrNoProcFolder) {
+      return false;
     }
   }
 

@@ -14,4 +14,17 @@ public final class SystemTables {
       return leaders.isEmpty() ? 0 : Math.max(0, endpoints.hosts().indexOf(leaders.getFirst()));
     }
   }
+
+  /** The places of the nodes in the leader's zone. */
+  public static List<Integer> leadersZone(Endpoints endpoints) throws SQLException {
+    try (Client client = new Client(endpoints, 0, 2)) {
+      return client
+          .rows(
+              "SELECT \"sql\" FROM sys.nodes WHERE zone = (SELECT zone FROM sys.nodes WHERE leader)")
+          .stream()
+          .map(endpoints.hosts()::indexOf)
+          .sorted()
+          .toList();
+    }
+  }
 }

@@ -61,7 +61,13 @@ public enum Fault {
   /** The nodes of a zone are killed and emptied, and start again only when the fault ends. */
   DESTROY_ZONE,
   /** One node reaches only its own zone for a while, and then that zone is destroyed. */
-  STRAND;
+  STRAND,
+  /** The victims are told to stop, and have ended. */
+  STOP,
+  /** The victims' links to all peers are held up for 700 ms of every 1,400. */
+  FLAP,
+  /** Six nodes are drained at once, or as many as leave three. They then join again together. */
+  RESIZE;
 
   /** Whether its victims are the nodes of one zone, however many those are. */
   public boolean strikesZone() {
@@ -75,6 +81,14 @@ public enum Fault {
   /** Whether rows must be readable within five seconds during it too. */
   public boolean excusesNoDelay() {
     return this == SLOW_NODE;
+  }
+
+  /** Whether no call through a node that it spares should take long. */
+  public boolean isOrdinary() {
+    return switch (this) {
+      case KILL, PAUSE, ISOLATE, STOP, FLAP, GROW, SHRINK, RESIZE -> true;
+      default -> strikesZone() && this != STRAND;
+    };
   }
 
   /** Whether a majority is left to serve. */

@@ -32,6 +32,8 @@ public final class Nemesis {
           Fault.PARTIAL,
           Fault.SLOW_DISK);
   private static final int SMALLEST_CLUSTER = 3;
+  private static final int MOST_RESIZED = 6;
+  private static final long FLAP_MILLIS = 700;
 
   /** A rolling restart of more nodes takes too long, and chaos among more is spread too thin. */
   private static final int MOST_IN_TURN = 12;
@@ -56,7 +58,7 @@ public final class Nemesis {
   /** Those that are still due before any comes again. */
   private final List<Slowness> slownesses = new ArrayList<>();
 
-  private Runnable endSlowness = () -> {};
+  private Runnable endStutter = () -> {};
 
   /**
    * {@code servedSince} says whether rows sent after some moment have been acknowledged and read.
@@ -79,7 +81,7 @@ public final class Nemesis {
   public boolean isPossible(Fault fault) throws SQLException {
     return switch (fault) {
       case GROW -> rig.spare() >= 0;
-      case SHRINK -> rig.members().size() > SMALLEST_CLUSTER;
+      case SHRINK, RESIZE -> rig.members().size() > SMALLEST_CLUSTER;
       case VOTER_CHANGE -> rig.tolerance() > 1;
       case KILL_ALL, POWER_LOSS_ALL, CLOCK_JUMP, LOSE_INDEX -> true;
       default -> rig.tolerance() > 0 && (!fault.strikesZone() || zones.isPossible(fault));
@@ -94,6 +96,7 @@ public final class Nemesis {
         fault == Fault.STALE_VOTE
             || fault == Fault.ROLLING_RESTART
             || fault == Fault.SHRINK
+            || fault == Fault.RESIZE
             || fault == Fault.SLOW_NODE
             || fault == Fault.VOTER_CHANGE
             || fault.leavesNoMajority()
@@ -197,6 +200,7 @@ public final class Nemesis {
           case ROLLING_RESTART, CHAOS -> Math.min(MOST_IN_TURN, nodes.size());
           case NO_MAJORITY -> nodes.size() - rig.tolerance();
           case SHRINK, GROW -> 1;
+          case RESIZE -> Math.min(MOST_RESIZED, nodes.size() - SMALLEST_CLUSTER);
           default -> minority ? Math.max(1, rig.tolerance()) : 1;
         };
     return List.copyOf(nodes.subList(0, count));
@@ -267,11 +271,23 @@ public final class Nemesis {
       case ROLLING_RESTART -> roll(victims);
       case GROW -> {
         for (int i = 0; i < Rig.SPARE_NODES && rig.spare() >= 0; i++) {
-          rig.add(rig.spare());
+          rig.add(List.of(rig.spare()));
         }
       }
-      case SHRINK -> rig.drain(victims.getFirst());
+      case SHRINK, RESIZE -> rig.drain(victims);
+      case STOP -> rig.stop(victims);
+      case FLAP -> endStutter = flap(victims)::close;
     }
+  }
+
+  private Stutter flap(List<Integer> victims) {
+    List<Integer> peers = rig.members().stream().filter(node -> !victims.contains(node)).toList();
+    return new Stutter(
+        victims,
+        node -> peers.forEach(peer -> rig.network.cut(node, peer)),
+        FLAP_MILLIS,
+        node -> peers.forEach(peer -> rig.network.mend(node, peer)),
+        FLAP_MILLIS);
   }
 
   private void slow(List<Integer> victims) {
@@ -281,7 +297,7 @@ public final class Nemesis {
     }
     Slowness way = slownesses.removeLast();
     log.accept("  " + way);
-    endSlowness = way.inflict(rig, victims);
+    endStutter = way.inflict(rig, victims);
   }
 
   private void chaos(List<Integer> members) throws IOException, SQLException {
@@ -388,6 +404,7 @@ public final class Nemesis {
         && !fault.harmsDisk()
         && !fault.destroysZone()
         && fault != Fault.KILL
+        && fault != Fault.STOP
         && fault != Fault.POWER_LOSS) {
       requireAllRunning(List.of());
     }
@@ -395,7 +412,8 @@ public final class Nemesis {
     rig.network.heal();
     switch (fault) {
       case PAUSE, PAUSE_ZONE, CHAOS -> victims.forEach(rig.cluster::resume);
-      case SLOW_NODE -> endSlowness.run();
+      case SLOW_NODE, FLAP -> endStutter.run();
+      case RESIZE -> rig.add(victims);
       case FAILED_SYNC -> losePower(victims);
       case REFOUND -> rig.wipe(rig.members().getFirst());
       case FLIP_BITS, DELETE_FILES -> {

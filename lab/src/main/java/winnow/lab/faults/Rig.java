@@ -140,6 +140,15 @@ public final class Rig implements AutoCloseable {
     cluster.kill(nodes.stream().mapToInt(node -> node).toArray());
   }
 
+  /** Stops the nodes in order, and waits until they have ended. */
+  void stop(List<Integer> nodes) throws SQLException {
+    stops.ending(nodes);
+    nodes.forEach(node -> cluster.signal("TERM", node));
+    try (Client client = operator()) {
+      await(client, "nodes " + nodes + " to stop", () -> stopped().containsAll(nodes));
+    }
+  }
+
   void wipe(int node) throws IOException {
     kill(List.of(node));
     Folders.delete(cluster.folder(node));
@@ -147,15 +156,9 @@ public final class Rig implements AutoCloseable {
     shim.forgetWrites(node);
   }
 
-  /** Starts the nodes together, since none may serve until a majority is there. */
   void start(Collection<Integer> nodes) throws IOException {
     stops.starting(nodes);
-    try (Crew crew = new Crew()) {
-      crew.await(
-          nodes.stream()
-              .map(node -> crew.start("start node " + node, () -> cluster.start(node)))
-              .toList());
-    }
+    cluster.startTogether(nodes);
   }
 
   /** Starts nodes without waiting for them to serve. Returns once they listen for their peers. */
@@ -216,9 +219,9 @@ public final class Rig implements AutoCloseable {
         .orElse(-1);
   }
 
-  void add(int node) throws IOException {
-    members.add(node);
-    start(List.of(node));
+  void add(List<Integer> nodes) throws IOException {
+    members.addAll(nodes);
+    start(nodes);
   }
 
   void beginJoin(int node) {
@@ -226,9 +229,13 @@ public final class Rig implements AutoCloseable {
     launch(List.of(node));
   }
 
-  void drain(int node) throws IOException, SQLException {
-    beginDrain(node);
-    endDrain(node);
+  void drain(List<Integer> nodes) throws IOException, SQLException {
+    for (int node : nodes) {
+      beginDrain(node);
+    }
+    for (int node : nodes) {
+      endDrain(node);
+    }
   }
 
   void beginDrain(int node) throws SQLException {
@@ -298,6 +305,7 @@ public final class Rig implements AutoCloseable {
           client,
           "missing copies",
           "SELECT count(*) FROM sys.coverage WHERE missing_copies > 0 OR NOT settled");
+      await(client, "nodes to catch up", "SELECT count(*) FROM sys.nodes WHERE up AND restarting");
     }
   }
 

@@ -41,7 +41,9 @@ final class Shim {
     /** While it is set, questions about free space do not return. */
     FREE_SPACE_HANGS,
     /** While it is set, writes to the key index do not return. */
-    KEYS_HANG
+    KEYS_HANG,
+    /** Added to each read of a file that misses the page cache. */
+    READ_DELAY_MILLIS
   }
 
   private final Path dir;

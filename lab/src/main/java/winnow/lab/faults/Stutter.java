@@ -2,6 +2,7 @@ package winnow.lab.faults;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -11,6 +12,15 @@ final class Stutter implements AutoCloseable {
   private volatile boolean closed;
 
   Stutter(ProcessCluster cluster, List<Integer> nodes, long pauseMillis, long runMillis) {
+    this(nodes, cluster::pause, pauseMillis, cluster::resume, runMillis);
+  }
+
+  Stutter(
+      List<Integer> nodes,
+      IntConsumer pause,
+      long pauseMillis,
+      IntConsumer resume,
+      long runMillis) {
     jobs =
         nodes.stream()
             .map(
@@ -18,9 +28,9 @@ final class Stutter implements AutoCloseable {
                     CompletableFuture.runAsync(
                         () -> {
                           while (!closed) {
-                            cluster.pause(node);
+                            pause.accept(node);
                             Pause.millis(pauseMillis);
-                            cluster.resume(node);
+                            resume.accept(node);
                             Pause.millis(runMillis);
                           }
                         },

@@ -66,6 +66,7 @@ public final class Upgrade {
   public static boolean allows(Fault fault) {
     return fault != Fault.GROW
         && fault != Fault.SHRINK
+        && fault != Fault.RESIZE
         && fault != Fault.VOTER_CHANGE
         && fault != Fault.STRAND;
   }

@@ -64,9 +64,7 @@ final class AmendedEvents {
         "CREATE TABLE events (%s, PRIMARY KEY (venue, id, version)) WITH (version_column = version, cancel_column = cancelled)"
             .formatted(COLUMNS));
     Sql.execute(winnow, VIEW);
-    Sql.execute(
-        postgres,
-        "SET statement_timeout = 0; CREATE SCHEMA IF NOT EXISTS latest; DROP TABLE IF EXISTS sent_events");
+    Sql.execute(postgres, "CREATE SCHEMA IF NOT EXISTS latest; DROP TABLE IF EXISTS sent_events");
     Sql.execute(postgres, "CREATE TABLE sent_events (n int, " + COLUMNS + ")");
   }
 

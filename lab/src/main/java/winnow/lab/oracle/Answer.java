@@ -16,7 +16,13 @@ import java.util.List;
  */
 record Answer(String state, String message, List<String> columns, List<String> rows) {
   static Answer of(Connection server, String sql) throws SQLException {
+    return of(server, sql, 0);
+  }
+
+  /** A limit of 0 is none. */
+  static Answer of(Connection server, String sql, int limitSeconds) throws SQLException {
     try (Statement statement = server.createStatement()) {
+      statement.setQueryTimeout(limitSeconds);
       statement.setEscapeProcessing(false);
       try (ResultSet result = statement.executeQuery(sql)) {
         return of(result);

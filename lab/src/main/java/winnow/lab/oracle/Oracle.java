@@ -61,7 +61,7 @@ final class Oracle {
   /** Replaces the tables in both servers. The seed also chooses the time zone. */
   void load(long seed) throws SQLException {
     setBoth("TIME ZONE '" + ZONES.get(Math.floorMod(seed, ZONES.size())) + "'");
-    Sql.execute(postgres, "SET statement_timeout = '1s'; SET jit = off");
+    Sql.execute(postgres, "SET jit = off");
     Sql.execute(winnow, "SET statement_timeout = '20s'");
     Dataset.load(winnow, postgres, seed);
   }
@@ -85,7 +85,7 @@ final class Oracle {
   void compareGenerated(long seed, int count) throws SQLException {
     Queries queries = new Queries(seed);
     for (int i = 0; i < count; i++) {
-      compare(queries.next());
+      compare(queries.next(), 1);
     }
     compareJoins(seed, count / QUERIES_PER_JOIN);
   }
@@ -93,7 +93,7 @@ final class Oracle {
   void compareJoins(long seed, int count) throws SQLException {
     JoinQueries joins = new JoinQueries(seed);
     for (int i = 0; i < count; i++) {
-      compare(new Case(joins.next(), false, true));
+      compare(new Case(joins.next(), false, true), 1);
     }
   }
 
@@ -102,7 +102,6 @@ final class Oracle {
    * then at an earlier watermark.
    */
   void compareGrowing(long seed, int rows, int count) throws SQLException {
-    Sql.execute(postgres, "SET statement_timeout = 0");
     Flow flow = new Flow(winnow, postgres, seed);
     FlowQueries source = new FlowQueries(seed, flow.firstSeq(), rows);
     List<String> queries = Stream.generate(source::next).limit(count).toList();
@@ -123,18 +122,18 @@ final class Oracle {
 
   /** Compares the queries of {@code groupings.sql}, on a table of so many rows. */
   void compareGroupings(long seed, int rows) throws SQLException {
-    setBoth("statement_timeout = 0");
+    Sql.execute(winnow, "SET statement_timeout = 0");
     Groupings.load(winnow, postgres, seed, rows);
     compareWritten(lines("groupings.sql"));
   }
 
   /** Compares so many {@link Crossings}, on tables of so many rows. */
   void compareCrossings(long seed, int rows, int count) throws SQLException {
-    Sql.execute(postgres, "SET statement_timeout = '5s'; SET jit = off");
+    Sql.execute(postgres, "SET jit = off");
     Crossings crossings = new Crossings(seed);
     crossings.load(winnow, postgres, rows);
     for (String sql : crossings.queries(count)) {
-      compare(new Case(sql, false, true));
+      compare(new Case(sql, false, true), 5);
     }
   }
 
@@ -143,8 +142,12 @@ final class Oracle {
     Sql.execute(postgres, "SET " + setting);
   }
 
-  private void compare(Case query) throws SQLException {
-    Answer expected = Answer.of(postgres, query.sql());
+  /**
+   * A generated query may be too dear to run, so it is left out if PostgreSQL needs longer than the
+   * limit. Nothing else has a limit there, since a busy machine would turn it into a failure.
+   */
+  private void compare(Case query, int limitSeconds) throws SQLException {
+    Answer expected = Answer.of(postgres, query.sql(), limitSeconds);
     if (expected.state().equals(TIMED_OUT) || expected.state().equals(NOT_SUPPORTED)) {
       note(Verdict.REFUSED, query.sql(), "");
       return;

@@ -66,7 +66,7 @@ final class WindowQueries {
   /** Fills the table in these servers, and returns so many queries of it. */
   static List<String> prepare(
       Connection winnow, Connection postgres, long seed, int rows, int count) throws SQLException {
-    Sql.execute(postgres, "SET statement_timeout = 0; SET jit = off");
+    Sql.execute(postgres, "SET jit = off");
     for (String statement : table(seed, rows)) {
       Sql.execute(winnow, statement);
       Sql.execute(postgres, statement);

@@ -28,6 +28,7 @@ import winnow.lab.promises.History.Probe;
  * watermark give.
  */
 final class Amendments {
+  private static final String WRITTEN = " versions";
   private static final long VISIT_NANOS = 3_000_000_000L;
   private static final int MAX_ROWS = 60;
   private static final int BUSY_TRADES = 3;
@@ -61,6 +62,10 @@ final class Amendments {
               + " WITH (version_column = version, cancel_column = cancelled)");
       firstWatermark = client.number("SELECT watermark()");
     }
+  }
+
+  static boolean readsLatestRows(Probe probe) {
+    return probe.promise() == Promise.LATEST_ROWS_MATCH && !probe.sql().endsWith(WRITTEN);
   }
 
   /** Makes materialized views, which half of all reads then ask for. */
@@ -105,7 +110,7 @@ final class Amendments {
                   random.nextInt(AmendedTrades.ACCOUNTS),
                   random.nextInt()));
     }
-    Probe probe = link.probe(rows + " versions", Set.of(DONE), () -> link.run(sql.toString()));
+    Probe probe = link.probe(rows + WRITTEN, Set.of(DONE), () -> link.run(sql.toString()));
     (probe.succeeded() ? history.otherRows : history.otherRowsInDoubt).addAndGet(rows);
     Link.require(probe);
   }

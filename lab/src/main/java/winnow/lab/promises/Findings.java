@@ -10,7 +10,7 @@ import java.util.Set;
 final class Findings {
   private static final int CASES_KEPT = 5;
 
-  /** Each is explained in docs/promises.md. */
+  /** Each is explained in docs/testing/promises.md. */
   enum Promise {
     ACKNOWLEDGED_ROWS_SURVIVE,
     NO_INVENTED_ROWS,

@@ -10,7 +10,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.lab.cluster.Client;
 import winnow.lab.faults.Episode;
-import winnow.lab.faults.Fault;
 import winnow.lab.promises.Findings.Promise;
 import winnow.lab.promises.History.Attempt;
 import winnow.lab.promises.History.Call;
@@ -179,13 +178,7 @@ final class Service {
   /** A table of how each fault was felt on the nodes that it spared. */
   String figures(long end) {
     StringBuilder text = new StringBuilder();
-    text.append(
-        "%-44s %8s %7s %7s %7s %7s %7s %7s%n"
-            .formatted("fault", "at", "stall", "after", "failed", "failed", "slowest", "healed"));
-    text.append(
-        "%-44s %8s %7s %7s %7s %7s %7s %7s%n"
-            .formatted("", "s", "s", "s", "reads", "writes", "call s", "in s"));
-    history.episodes.forEach(episode -> text.append(figures(episode)));
+    text.append(new FaultTable(history, this::stallSeconds));
     Map<String, Long> errors =
         calls.stream()
             .filter(call -> !call.succeeded())
@@ -218,35 +211,5 @@ final class Service {
                 errors,
                 errorsWithNoFault().count(),
                 stallSeconds(first, end));
-  }
-
-  private String figures(Episode episode) {
-    List<Call> spared =
-        calls.stream()
-            .filter(call -> call.node() != History.ANY_NODE)
-            .filter(call -> !episode.victims().contains(call.node()))
-            .filter(call -> call.ended() > episode.struck() && call.sent() < episode.healed())
-            .toList();
-    long failedReads =
-        spared.stream().filter(call -> call instanceof Read && !call.succeeded()).count();
-    long failedWrites =
-        spared.stream().filter(call -> call instanceof Attempt && !call.succeeded()).count();
-    double stall = stallSeconds(episode.struck(), episode.lifted());
-    boolean hasTarget =
-        episode.victims().size() == 1
-            && (episode.fault() == Fault.KILL || episode.fault() == Fault.PAUSE);
-    boolean missed = hasTarget && (failedReads > 0 || stall > (episode.hitLeader() ? 2 : 1));
-    return "%-44s %8.1f %7.2f %7.2f %7d %7d %7.2f %7.1f%s%n"
-        .formatted(
-            episode,
-            (double) (episode.struck() - history.start) / SECOND,
-            stall,
-            stallSeconds(episode.lifted(), episode.healed()),
-            failedReads,
-            failedWrites,
-            (double) spared.stream().mapToLong(call -> call.ended() - call.sent()).max().orElse(0)
-                / SECOND,
-            (double) (episode.healed() - episode.lifted()) / SECOND,
-            missed ? "  MISSED TARGET" : "");
   }
 }

@@ -2,6 +2,7 @@ package winnow.lab.promises;
 
 import static winnow.lab.promises.Link.DONE;
 
+import com.google.common.collect.Sets;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,11 +34,12 @@ final class Transfers {
   private static final int RECENT_ROWS = 3000;
   private static final String NO_TABLE = "42P01";
   private static final String MADE_LATER = "22023";
+  private static final String CONFLICT = "40001";
   private static final String TIMED_OUT = "57014";
   private static final String OUTCOME_UNKNOWN = "40003";
 
   /** The errors which promise that nothing was stored. */
-  private static final Set<String> REFUSALS = Set.of("57P03", "40001", TIMED_OUT);
+  private static final Set<String> REFUSALS = Set.of("57P03", CONFLICT, TIMED_OUT);
 
   private enum Fate {
     STORED,
@@ -61,6 +63,9 @@ final class Transfers {
   private final long firstWatermark;
   private final AtomicInteger ids = new AtomicInteger();
   private final Map<Integer, Transfer> transfers = new ConcurrentHashMap<>();
+
+  /** Whether a replacement in doubt may still commit, and so make the next one fail. */
+  private volatile boolean hasRival;
 
   /** Makes the tables, whose names begin with the prefix. */
   Transfers(History history, Endpoints endpoints, String prefix) throws SQLException {
@@ -122,7 +127,7 @@ final class Transfers {
         new ArrayList<>(List.of(insert(debits, id, rows), insert(credits, id, rows)));
     Collections.shuffle(statements, random);
     transfers.put(id, new Transfer(rows, Fate.IN_DOUBT));
-    Fate fate = commit(link, "transfer " + id, statements, 2 * rows, random);
+    Fate fate = commit(link, "transfer " + id, statements, 2 * rows, false, random);
     transfers.put(id, new Transfer(rows, fate));
     if (fate == Fate.STORED && random.nextInt(3) == 0) {
       readAtItsSeams(link, id, rows, random);
@@ -139,13 +144,20 @@ final class Transfers {
       statements.addAll(List.of(create(extra), insert(extra, id, TABLE_ROWS)));
     }
     statements.add(random.nextBoolean() ? 0 : statements.size(), insert(log, id, 1));
-    commit(link, "replacement " + id, statements, 1 + (withExtra ? 2 : 1) * TABLE_ROWS, random);
+    int rows = 1 + (withExtra ? 2 : 1) * TABLE_ROWS;
+    Fate fate = commit(link, "replacement " + id, statements, rows, hasRival, random);
+    hasRival = fate == Fate.IN_DOUBT || (hasRival && fate == Fate.NOT_STORED);
     Pause.millis(random.nextInt(400));
   }
 
   /** Sends a block or one query string. Now and then it rolls back, or gives COMMIT little time. */
   private Fate commit(
-      Link link, String name, List<String> statements, int rows, SplittableRandom random)
+      Link link,
+      String name,
+      List<String> statements,
+      int rows,
+      boolean mayConflict,
+      SplittableRandom random)
       throws SQLException {
     int way = random.nextInt(10);
     boolean rollsBack = way == 0;
@@ -165,8 +177,9 @@ final class Transfers {
           }
           return link.run(rollsBack ? "ROLLBACK" : "COMMIT");
         };
+    Set<String> allowed = hurried ? Set.of(DONE, TIMED_OUT, OUTCOME_UNKNOWN) : Set.of(DONE);
     Probe probe =
-        link.probe(name, hurried ? Set.of(DONE, TIMED_OUT, OUTCOME_UNKNOWN) : Set.of(DONE), send);
+        link.probe(name, mayConflict ? Sets.union(allowed, Set.of(CONFLICT)) : allowed, send);
     if (probe.succeeded()) {
       history.otherRows.addAndGet(rollsBack ? 0 : rows);
       return rollsBack ? Fate.NOT_STORED : Fate.STORED;

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.MemoryPool;
@@ -30,21 +31,22 @@ import winnow.lab.cluster.Count;
 import winnow.lab.cluster.Folders;
 import winnow.lab.larchmere.Shape;
 import winnow.lab.larchmere.Workload;
-import winnow.query.engine.kept.GroupMerge;
-import winnow.query.engine.kept.GroupPositions;
-import winnow.query.engine.kept.GroupRun;
-import winnow.query.engine.kept.KeptLayout;
-import winnow.query.engine.kept.RunFolder;
-import winnow.query.engine.kept.RunStack;
 import winnow.query.exec.Execution;
-import winnow.query.exec.Streams;
 import winnow.query.exec.Typing;
 import winnow.query.exec.Workspace;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.plan.SortKey;
+import winnow.query.projection.GroupMerge;
+import winnow.query.projection.GroupPositions;
+import winnow.query.projection.GroupRun;
+import winnow.query.projection.KeptLayout;
+import winnow.query.projection.RunFolder;
+import winnow.query.projection.RunStack;
+import winnow.query.projection.WantedGroups;
 
 /** One keeper's work for one day of trades, on one thread and by a simulated clock. */
 @Command(
@@ -68,6 +70,9 @@ public final class RunsBench implements Callable<Integer> {
 
   @Option(names = "--rate", converter = Count.class, description = "Rows a simulated second.")
   long rate = 1_500_000;
+
+  @Option(names = "--slices", description = "The keeper has one of so many slices.")
+  int slices = 1;
 
   @Option(names = "--memory-mb", description = "For runs, their indexes and their bounds.")
   int memoryMb = 50;
@@ -93,7 +98,8 @@ public final class RunsBench implements Callable<Integer> {
       LocalDisk disk = new LocalDisk(path);
       try (Machine host = alone(disk);
           Execution execution = new Workspace(host).open(Bindings.NONE)) {
-        RunFolder folder = new RunFolder(disk, new MemoryPool((long) memoryMb << 20), 0);
+        RunFolder folder =
+            new RunFolder(disk, new MemoryPool((long) memoryMb << 20), DiskRoom.unlimited());
         right &= new Keeper(projection, folder, execution).measure();
       } finally {
         Folders.delete(path);
@@ -125,6 +131,7 @@ public final class RunsBench implements Callable<Integer> {
     private long mergeNanos;
     private long mergedGroups;
     private long cents;
+    private long ownRows;
 
     Keeper(TradeProjection projection, RunFolder folder, Execution execution) {
       this.projection = projection;
@@ -146,7 +153,7 @@ public final class RunsBench implements Callable<Integer> {
           read("open", last);
         }
       }
-      double all = (double) stack.end();
+      double all = (double) ownRows;
       System.out.printf(
           "%s: %.0f ns a row to sort, %.0f to merge %.2f groups a row%n",
           projection.name().toLowerCase(Locale.ROOT),
@@ -168,7 +175,8 @@ public final class RunsBench implements Callable<Integer> {
     }
 
     private Batch step() {
-      Batch groups = projection.groups(workload, stack.end(), stepRows);
+      Batch groups = inSlice(projection.groups(workload, stack.end(), stepRows));
+      ownRows += groups.rows();
       cents += sum(groups);
       GroupRun.Span span = new GroupRun.Span(stack.end(), stack.end() + stepRows, Bookmark.NONE);
       List<Batch> pieces = new ArrayList<>();
@@ -180,9 +188,14 @@ public final class RunsBench implements Callable<Integer> {
       return groups;
     }
 
+    private Batch inSlice(Batch groups) {
+      Batch own = WantedGroups.ALL.inSlice(0, slices).select(positions.addTo(groups));
+      return Vectors.columns(own, 1, own.columns().size());
+    }
+
     private void mergeDue(long nowMillis) {
       long start = cpuNanos();
-      for (RunStack.Merge next; (next = stack.beginMerge(nowMillis)) != null; ) {
+      for (RunStack.Merge next; (next = stack.beginMerge(nowMillis, stack.end())) != null; ) {
         try (RunStack.Merge due = next) {
           mergedGroups += due.groups();
           due.run(merge);

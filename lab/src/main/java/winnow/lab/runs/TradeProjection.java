@@ -9,11 +9,11 @@ import winnow.base.row.Type;
 import winnow.lab.larchmere.Spelling;
 import winnow.lab.larchmere.Trade;
 import winnow.lab.larchmere.Workload;
-import winnow.query.engine.kept.KeptAggregate;
-import winnow.query.engine.kept.KeptLayout;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.projection.KeptAggregate;
+import winnow.query.projection.KeptLayout;
 
 /** Net quantities and amounts of one day's trades and its late ones, by some of their keys. */
 enum TradeProjection {

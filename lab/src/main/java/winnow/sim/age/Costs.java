@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.pcollections.TreePMap;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.Host;
 import winnow.base.host.Rewired;
 import winnow.base.host.Settings;
@@ -28,7 +29,7 @@ import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.ReadPlan;
 import winnow.rows.repair.Repair;
-import winnow.rows.repair.VolumeShelf;
+import winnow.rows.repair.VolumeFiles;
 import winnow.rows.store.FileId;
 import winnow.rows.store.LocalStore;
 import winnow.sim.World;
@@ -51,7 +52,7 @@ record Costs(
     int segments,
     int segmentsInState,
     int volumes,
-    int lots,
+    int placementGroups,
     int holderSets,
     int strayHolderSets,
     int snapshotBytes,
@@ -93,7 +94,7 @@ record Costs(
         extents.holderSets().stream().mapToInt(set -> set.sums().segments()).sum(),
         extents.frozen().values().stream().mapToInt(Segments::size).sum(),
         extents.archives().values().stream().mapToInt(one -> one.volumes().size()).sum(),
-        extents.archives().values().stream().mapToInt(one -> one.lots().size()).sum(),
+        extents.archives().values().stream().mapToInt(one -> one.placementGroups().size()).sum(),
         extents.holderSets().size(),
         (int) extents.holderSets().stream().filter(set -> !groups.contains(set.holders())).count(),
         snapshot.length,
@@ -115,13 +116,15 @@ record Costs(
         SegmentList list = years.list(volume);
         IntStream.range(0, list.size())
             .forEach(at -> segments.add(Holding.of(volume.table(), list.segment(at, archive))));
-        if (requireNonNull(archive.lots().get(volume.lot())).holders().contains(self)) {
-          new VolumeShelf(disk).write(volume.table(), volume.number(), list);
+        if (requireNonNull(archive.placementGroups().get(volume.placementGroup()))
+            .holders()
+            .contains(self)) {
+          new VolumeFiles(disk).write(volume.table(), volume.number(), list);
         }
       }
     }
     segments.removeIf(one -> !one.isSegment() || !one.holders().contains(self));
-    segments.forEach(one -> disk.create(FileId.of(one).path()).close());
+    segments.forEach(one -> disk.create(FileId.of(one).path(), DiskClaim.UNLIMITED).close());
     return segments.size();
   }
 
@@ -138,7 +141,7 @@ record Costs(
     Repair.start(host, around, store);
     world.runFor(10);
     long ready = cpuNanos();
-    if (!all.archives().keySet().stream().allMatch(store.shelf()::isChecked)) {
+    if (!all.archives().keySet().stream().allMatch(store.extentFiles()::isChecked)) {
       throw new IllegalStateException("the holder's files do not add up");
     }
     world.runFor(1000L * IDLE_SECONDS);

@@ -43,7 +43,7 @@ public final class SimulateAge implements Runnable {
     row(costs, "segments", "d", Costs::segments);
     row(costs, "  of them in the state", "d", Costs::segmentsInState);
     row(costs, "volumes", "d", Costs::volumes);
-    row(costs, "lots", "d", Costs::lots);
+    row(costs, "lots", "d", Costs::placementGroups);
     row(costs, "holder sets (" + groups + " groups at first)", "d", Costs::holderSets);
     row(costs, "snapshot, MB", ".2f", one -> one.snapshotBytes() / 1e6);
     row(costs, "segments on one holder", "d", Costs::filesHeld);

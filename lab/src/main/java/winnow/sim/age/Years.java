@@ -31,12 +31,12 @@ import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.OrderCommand;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.SegmentList;
-import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.Volume;
 import winnow.cluster.ledger.WatermarkObservation;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.cluster.ledger.catalog.TableLifetime;
+import winnow.cluster.ledger.catalog.TimeSpan;
 import winnow.rows.repair.RepairPlanner;
 import winnow.rows.repair.VolumePlan;
 import winnow.rows.store.SeatPlan;
@@ -195,17 +195,17 @@ final class Years {
       commit(new ClosingCommand.CloseBefore(table, 1, day));
       steps.add(
           new CatalogCommit.Step(
-              new LifetimeCommand.Expire(table, floor, RowFloor.NONE.expired()), null));
+              new LifetimeCommand.Expire(table, floor, ExpiryBound.NONE.expired()), null));
     }
     // One row gives the floors their number.
     long marker = open(0, turn);
-    var joint =
-        new OrderCommand.Joint(
+    var atomicWrite =
+        new OrderCommand.AtomicWrite(
             List.of(new OrderCommand.Length(marker, 1)), new CatalogCommit(steps, List.of()));
     commit(
         new OrderCommand.Step(
             List.of(),
-            new OrderCommand.Numbering(List.of(), List.of(joint), Long.MAX_VALUE),
+            new OrderCommand.Numbering(List.of(), List.of(atomicWrite), Long.MAX_VALUE),
             true,
             new WatermarkObservation(0, 0, Timeline.UNKNOWN_TIME)));
     // Voters move stamps out of the state, and this life has none.
@@ -277,7 +277,7 @@ final class Years {
         state.cluster().active().stream()
             .filter(member -> member.id() != 1)
             .sorted(Comparator.comparing(member -> !member.voter()))
-            .limit(state.cluster().wantedVoters())
+            .limit(state.cluster().leastVoters())
             .map(Member::id)
             .toList();
     commit(new MemberCommand.SetVoters(voters));

@@ -24,7 +24,7 @@ enum { MAX_NODES = 128, FIRST_PEER_PORT = 1000, END_PEER_PORT = 4000, BLOCK_BYTE
 
 struct switches {
   volatile int64_t disk_delay_millis, disk_full, sync_fails, clock_shift_seconds, spills_hang;
-  volatile int64_t free_space_hangs, keys_hang;
+  volatile int64_t free_space_hangs, keys_hang, read_delay_millis;
 };
 
 static struct switches all_off;
@@ -111,6 +111,14 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t position) {
     usleep(10000);
   while (faults->keys_hang && is_under(file, "keys/")) usleep(10000);
   return is_full(file, position, length) ? fail(ENOSPC) : real(file, bytes, length, position);
+}
+
+ssize_t pread64(int file, void *bytes, size_t length, off64_t position) {
+  REAL(pread64);
+  struct iovec first = {bytes, length > 0};
+  if (faults->read_delay_millis && preadv2(file, &first, 1, position, RWF_NOWAIT) < 0)
+    usleep(faults->read_delay_millis * 1000);
+  return real(file, bytes, length, position);
 }
 
 int statvfs64(const char *path, struct statvfs64 *space) {

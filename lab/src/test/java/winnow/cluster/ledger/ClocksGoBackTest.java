@@ -25,6 +25,8 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.RepeatedTimes;
 import winnow.cluster.time.RepeatCheck;
 import winnow.cluster.time.Stamps;
 import winnow.node.DataPath;

@@ -59,7 +59,7 @@ class TimelineTest {
                         s.firstSeq(),
                         s.endSeq(),
                         s.watermark(),
-                        s.joint()))
+                        s.atomicWrite()))
             .toList();
     world.consensus().commit(new TimelineCommand.Import(later));
     world.runFor(20_000);
@@ -89,7 +89,7 @@ class TimelineTest {
       long inside = stamp.firstSeq() + 1;
       assertThat(reader.watermarkAt(timeline(), stamp.lastMillis())).isEqualTo(stamp.watermark());
       assertThat(reader.outsideTransactions(timeline(), inside))
-          .isEqualTo(stamp.joint() ? stamp.firstSeq() : inside);
+          .isEqualTo(stamp.atomicWrite() ? stamp.firstSeq() : inside);
     }
     assertThatThrownBy(() -> reader.watermarkAt(timeline(), -1))
         .hasMessageContaining("no watermark");

@@ -31,11 +31,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import winnow.base.wire.Envelope;
-import winnow.door.session.backup.BackupCut;
+import winnow.door.backup.BackupCut;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
+import winnow.tools.backup.BackupManifest;
 import winnow.tools.cli.Main;
-import winnow.tools.files.BackupManifest;
 
 /** The commands backup and restore, against real nodes. */
 class BackupTest {

@@ -29,6 +29,8 @@ import winnow.lab.oracle.Postgres;
 class ClientsTest {
   private static final Path EXAMPLES = Path.of("../examples");
   private static final Path PYTHON = EXAMPLES.resolve("target/python/bin/python");
+  private static final Path ODBC = EXAMPLES.resolve("target/odbc");
+  private static final String SCRIPTS = "src/test/resources/clients/";
   private static final String TRADES =
       """
       DROP TABLE IF EXISTS trades;
@@ -214,6 +216,81 @@ class ClientsTest {
             """);
   }
 
+  @Test
+  void psql18DescribesTablesAsItDoesOnPostgres() throws IOException {
+    Path psql = PYTHON.resolveSibling("psql");
+    need(psql);
+    for (String command : List.of("\\d", "\\di", "\\d trades", "\\d+ \"All types\"", "\\df")) {
+      assertThat(psql(psql, url(), command))
+          .as(command)
+          .isEqualTo(psql(psql, postgres.endpoints().url(), command));
+    }
+  }
+
+  @Test
+  void psqlOdbcListsKeysAndIndexesAndAddsToATime() throws IOException {
+    String driver = ODBC.resolve("lib/psqlodbcw.so").toAbsolutePath().toString();
+    assertThat(script(ODBC.resolve("bin/python"), "odbc.py", driver, port()))
+        .isEqualTo(
+            """
+            ['trades']
+            [('venue', 'text', 0), ('trade_id', 'varchar', 0), ('business_time', 'timestamptz', 0), \
+            ('account', 'text', 1), ('amount', 'numeric', 1)]
+            ['venue', 'trade_id']
+            [('trades_pkey', 'venue'), ('trades_pkey', 'trade_id')]
+            []
+            1.25 2026-01-07
+            """);
+  }
+
+  @Test
+  void djangoWritesModelsForATableAndInsertsInBulk() throws IOException {
+    assertThat(script(PYTHON, "django_models.py", port()))
+        .isEqualTo(
+            """
+            pk = models.CompositePrimaryKey('venue', 'trade_id')
+            venue = models.TextField()
+            trade_id = models.CharField(max_length=20)
+            business_time = models.DateTimeField()
+            account = models.TextField(blank=True, null=True)
+            amount = models.DecimalField(max_digits=18, decimal_places=2, blank=True, null=True)
+            3.00 1.00 2.00
+            """);
+  }
+
+  @Test
+  void sqlAlchemyReflectsADefaultAndGetsTheWinnersBack() throws IOException {
+    assertThat(script(PYTHON, "alchemy.py", alchemyUrl()))
+        .isEqualTo(
+            """
+            VARCHAR(8) 'main'::character varying ['ix_books_desk']
+            [(1, 'main'), (2, 'main')]
+            [(3, 'main')]
+            """);
+  }
+
+  @Test
+  void sequelizeMakesFillsAndDescribesATable() throws IOException {
+    Path modules = EXAMPLES.resolve("node_modules").toAbsolutePath();
+    need(modules.resolve("sequelize"));
+    assertThat(
+            ProcessCluster.run(
+                List.of("node", SCRIPTS + "sequelize.cjs", url()),
+                Map.of("NODE_PATH", modules.toString())))
+        .isEqualTo("amount,createdAt,id,updatedAt\n1.25,2.00\n2026-01-05 14:30:00+05:30\n");
+  }
+
+  private static String script(Path python, String name, String... arguments) throws IOException {
+    need(python);
+    List<String> command = new ArrayList<>(List.of(python.toString(), SCRIPTS + name));
+    command.addAll(List.of(arguments));
+    return ProcessCluster.run(command, Map.of());
+  }
+
+  private static String port() {
+    return cluster.endpoints().hosts().get(1).replaceFirst(".*:", "");
+  }
+
   /** Only a run that does not ask for all clients may skip one that is not installed. */
   private static void need(Path client) {
     assumeTrue(Boolean.getBoolean("allClients") || Files.exists(client), "run scripts/clients.sh");
@@ -241,8 +318,11 @@ class ClientsTest {
   }
 
   private static String psql(String url, String command) throws IOException {
-    return ProcessCluster.run(
-        List.of(Postgres.program("psql").toString(), "-X", url, "-c", command), Map.of());
+    return psql(Postgres.program("psql"), url, command);
+  }
+
+  private static String psql(Path program, String url, String command) throws IOException {
+    return ProcessCluster.run(List.of(program.toString(), "-X", url, "-c", command), Map.of());
   }
 
   private static String python(String script, String... arguments) throws IOException {

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -128,6 +129,7 @@ class FilesTest {
     return Stream.of(
         form(CLEAN + "c,01/02/2026,,1", "line 4, column day: \"01/02/2026\""),
         form(CLEAN + "c,46024,,1", "is a number, not a date"),
+        form(CLEAN + "c,46024.3854282407,,1", "is a number, not a date"),
         form(CLEAN + "c,2026-01-02 09:30,,1", "has a time of day"),
         form(CLEAN + "c,2026-01-02 00:00:00.0000001,,1", "finer than a microsecond"),
         form("", "is empty"),
@@ -164,14 +166,60 @@ class FilesTest {
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(zipped))) {
       out.write((CLEAN + "a,2020-01-01,later,9\n").getBytes(UTF_8));
     }
-    assertThat(run("load trades " + zipped)).isEqualTo("3 rows sent: 2 new, 1 duplicate\n");
-    assertThat(run("load trades " + zipped + " " + zipped))
-        .isEqualTo("6 rows sent: 0 new, 6 duplicate\n");
+    assertThat(run("load trades " + zipped))
+        .startsWith("3 rows sent: 2 new, 1 duplicate\n1 of the duplicates had other values");
+    String again = run("load trades " + zipped + " " + zipped);
+    assertThat(again).startsWith("6 rows sent: 0 new, 6 duplicate\n2 of the duplicates");
+    assertThat(Sql.rows(winnow, again.substring(again.indexOf("SELECT"))))
+        .hasSize(2)
+        .allMatch(row -> row.contains("later"));
     assertThat(Sql.rows(winnow, "TABLE trades ORDER BY 1")).isEqualTo(CLEAN_ROWS);
 
     byte[] whole = Files.readAllBytes(zipped);
     assertThat(run("load trades " + write(Arrays.copyOf(whole, whole.length - 12))))
         .contains("cut short");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,amount\n1,2.50\n", "{\"id\": 1, \"amount\": 2.5}"})
+  void aMapGivesConstants(String content) throws Exception {
+    String load = "load trades " + write(content.getBytes(UTF_8)) + " --map trade_id=id";
+    assertThat(run(load + ",note=$const.v1.2,day=$const.2026-13-01")).contains("day", "No rows");
+    assertThat(run(load + ",note=$const.v1.2,day=$const.2026-01-31")).endsWith("0 duplicate\n");
+    assertThat(Sql.rows(winnow, "TABLE trades")).containsExactly("1|2026-01-31|v1.2|2.50");
+  }
+
+  @Test
+  void aConstantCanBeInTheKeyOfANewTable() throws Exception {
+    Path file = write("id,other\n1,3\n2,3\n".getBytes(UTF_8));
+    run("load venues " + file + " --map venue=$const.XLON,id=id --key venue,id");
+    assertThat(Sql.rows(winnow, "SELECT venue, id FROM venues ORDER BY id"))
+        .containsExactly("XLON|1", "XLON|2");
+  }
+
+  @Test
+  void debeziumsDeletionsBecomeCancels() throws Exception {
+    Sql.execute(
+        winnow,
+        """
+        CREATE TABLE accounts (id int, lsn bigint, owner text, cap int, gone bool, PRIMARY KEY (id, lsn))
+        WITH (version_column = lsn, cancel_column = gone)""");
+    Path changes =
+        write(
+            """
+            {"before": null, "after": {"id": 1, "owner": "ann", "terms": {"cap": 5}}, "source": {"lsn": 10}, "op": "c"}
+            {"before": null, "after": {"id": 2, "owner": "bob", "terms": null}, "source": {"lsn": 11}, "op": "r"}
+            {"before": {"id": 2, "owner": "bob"}, "after": {"id": 2, "owner": null, "terms": null}, "source": {"lsn": 12}, "op": "u"}
+            {"op": "d", "after": null, "before": {"id": 1, "owner": "ann", "terms": {"cap": 5}}, "source": {"lsn": 13}}
+            """
+                .getBytes(UTF_8));
+    String load = "load accounts " + changes + " --map *=after,cap=after.terms.cap,gone=$deleted";
+    assertThat(run(load)).contains("must be a version from outside after");
+    assertThat(run(load + ",lsn=source.lsn --where op=c,op=u")).contains("must keep op = d");
+    assertThat(run(load + ",lsn=source.lsn")).isEqualTo("4 rows sent: 4 new, 0 duplicate\n");
+    assertThat(Sql.rows(winnow, "TABLE accounts ORDER BY lsn"))
+        .containsExactly("1|10|ann|5|f", "2|11|bob||f", "2|12|||f", "1|13|ann|5|t");
+    assertThat(Sql.rows(winnow, "SELECT id FROM latest.accounts")).containsExactly("2");
   }
 
   @Test
@@ -190,7 +238,7 @@ class FilesTest {
     Path later = write("Order No,Code\n001,a\n".getBytes(UTF_8));
     assertThat(run("load orders " + later)).contains("line 2", "\"001\"", "No rows were stored");
     assertThat(run("load orders " + later + " --keys-are-numbers"))
-        .endsWith("1 rows sent: 0 new, 1 duplicate\n");
+        .contains("1 rows sent: 0 new, 1 duplicate\n");
   }
 
   @Test
@@ -206,7 +254,7 @@ class FilesTest {
     assertThat(outcome).contains("line 14002", "No rows were stored");
     byte[] mended = csv.toString().replace("02-30", "02-28").getBytes(UTF_8);
     assertThat(run("load trades " + write(mended)))
-        .isEqualTo("21,000 rows sent: 11,000 new, 10,000 duplicate\n");
+        .startsWith("21,000 rows sent: 11,000 new, 10,000 duplicate\n10,000 of the duplicates");
     Sql.execute(winnow, "INSERT INTO trades VALUES ('last')");
     assertThat(Sql.number(winnow, "SELECT count(amount) FROM raw.trades")).isEqualTo(21_000);
     assertThat(Sql.number(winnow, "SELECT count(*) FROM trades WHERE amount % 4000 >= 2000"))
@@ -278,6 +326,51 @@ class FilesTest {
         .isEqualTo("5 rows at watermark " + watermark + "\n");
     assertThat(run("load --null= again " + dir.resolve(name))).startsWith("5 rows sent: 5 new");
     assertThat(Sql.rows(winnow, "SELECT * FROM every WHERE id < 6 EXCEPT TABLE again")).isEmpty();
+  }
+
+  @Test
+  void aFolderOfParquetFilesHasEachRowInOrderAndNamesItsWatermark() throws Exception {
+    // Some columns repeat, some stop repeating half way, and some begin with NULLs.
+    String rows =
+        """
+        SELECT g AS id, CASE WHEN g % 7 > 0 THEN g % 3 = 0 END AS flag,
+          CASE WHEN g > 30000 THEN 'ü' || g % 500 END AS late,
+          CASE WHEN g % 9000 < 8000 THEN 'same' ELSE md5(g::text) END AS mixed, md5(g::text) AS hash,
+          ((g % 1000 - 500) * 1000000000000000.25)::numeric(38,2) AS wide,
+          CASE WHEN g % 5 > 0 THEN (g - 100000) * 0.01 END::numeric(18,2) AS amount,
+          (g % 64 - 32)::real AS f, date '2020-01-01' + g::int % 400 AS day, NULL::text AS nothing
+        FROM generate_series(1, 200000) s(g)""";
+    Sql.execute(winnow, "CREATE VIEW mixed AS " + rows);
+    Path folder = dir.resolve("lake");
+    String export = "export TABLE/**/mixed/**/ORDER/**/BY/**/1 " + folder;
+    String watermark = run(export + " --file-mb=2").replaceFirst("200,000 rows at watermark ", "");
+    String files = "'" + folder + "/*.parquet'";
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Stream<Path> parts = Files.list(folder)) {
+      assertThat(Sql.rows(duck, "SELECT decode(value) FROM parquet_kv_metadata(" + files + ")"))
+          .hasSize((int) parts.count())
+          .hasSizeGreaterThan(2)
+          .containsOnly(watermark.strip());
+      // The conditions are tested against the files' bounds first.
+      for (String query :
+          List.of(
+              "SELECT id, flag::int, late, mixed, hash, wide, amount, f::int, day, nothing FROM %s",
+              "SELECT count(*) FROM %s WHERE wide < -499000000000000000",
+              "SELECT count(*) FROM %s WHERE late >= 'ü98' AND f <= -32",
+              "SELECT count(*) FROM %s WHERE hash < '0001' AND amount IS NOT NULL")) {
+        assertThat(Sql.rows(duck, query.formatted(files)))
+            .isEqualTo(Sql.rows(winnow, query.formatted("mixed") + " ORDER BY 1"));
+      }
+      Path computed = dir.resolve("computed.parquet");
+      run("export SELECT/**/sum(amount)/8/**/a,interval'90m'b/**/FROM/**/mixed " + computed);
+      assertThat(Sql.rows(duck, "SELECT a::numeric(18,2), b FROM '" + computed + "'"))
+          .isEqualTo(
+              Sql.rows(winnow, "SELECT (sum(amount) / 8)::numeric(18,2), '01:30:00' FROM mixed"));
+    }
+    assertThat(run(export + "/")).contains("is not an empty folder");
+    Sql.execute(winnow, "DROP VIEW mixed");
+    assertThat(run("export trades " + dir + "/none/")).startsWith("0 rows");
+    assertThat(dir.resolve("none/part-0000000.parquet")).isNotEmptyFile();
   }
 
   @Test

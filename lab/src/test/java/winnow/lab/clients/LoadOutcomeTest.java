@@ -25,10 +25,10 @@ import org.postgresql.core.BaseConnection;
 import winnow.base.row.WinnowException;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
-import winnow.tools.files.Client;
-import winnow.tools.files.Loader;
-import winnow.tools.files.Progress;
-import winnow.tools.files.Reading;
+import winnow.tools.client.Client;
+import winnow.tools.client.Progress;
+import winnow.tools.files.FileOptions;
+import winnow.tools.load.Loader;
 
 /** What a load says of its rows when a node refuses some, or its connection breaks for good. */
 class LoadOutcomeTest {
@@ -98,7 +98,7 @@ class LoadOutcomeTest {
   private static WinnowException failure(Client.Connector connector, Path file) throws Exception {
     PrintWriter out = new PrintWriter(Writer.nullWriter());
     try (Client client = new Client(connector, "UTC")) {
-      Loader loader = new Loader(client, new Reading(), new Progress(out), out);
+      Loader loader = new Loader(client, new FileOptions(), new Progress(out), out);
       return catchThrowableOfType(WinnowException.class, () -> loader.load("t", List.of(file)));
     }
   }

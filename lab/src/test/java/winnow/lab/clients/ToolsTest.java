@@ -7,9 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.AfterAll;
@@ -56,7 +61,7 @@ class ToolsTest {
     Sql.execute(
         winnow,
         """
-        CREATE TABLE "Trades" (venue text, id bigint, at timestamptz, amount numeric(18,2), PRIMARY KEY (venue, id));
+        CREATE TABLE "Trades" (venue text, id bigint, at timestamptz, amount numeric(18,2) DEFAULT -1, PRIMARY KEY (venue, id));
         CREATE VIEW net AS SELECT venue, sum(amount) AS total FROM "Trades" GROUP BY 1;
         CREATE VIEW large AS SELECT * FROM net WHERE total > 2;
         CREATE VIEW "Sorts first" AS SELECT id FROM "Trades";
@@ -105,6 +110,7 @@ class ToolsTest {
         "SELECT id, amount FROM listed",
         "TABLE hidden",
         "TABLE captured",
+        "SELECT column_default FROM information_schema.columns WHERE table_name = 'Trades' AND table_schema = 'public'",
         "SELECT indexdef FROM pg_indexes WHERE tablename = 'Trades'",
         "SELECT has_table_privilege('member', 'net', 'select'), has_any_column_privilege('member', 'large', 'select'), has_schema_privilege('member', 'public', 'usage')",
         "SELECT relname, relkind, pg_get_partkeydef(c.oid), tableoid::int8 FROM pg_class c WHERE relnamespace = 2200 AND relname !~ '^(fly|fees)'",
@@ -114,12 +120,60 @@ class ToolsTest {
         "SELECT column_name FROM information_schema.columns WHERE table_name = (parse_ident('Public.\"Trades\"'))[2] AND table_schema IN ("
             + SEARCHED
             + ")",
+        "SELECT t.oid, f.proname FROM pg_type t JOIN pg_proc f ON f.oid = t.typreceive WHERE t.typname IN ('uuid', '_uuid', 'int8')",
+        "SELECT character_set_name FROM information_schema.character_sets",
+        "SELECT count(*) FROM (SELECT pg_partition_ancestors('net'::regclass)) none",
+        "SELECT ('x' || md5(venue))::bit(64)::bigint, ('X' || id)::bit(6)::int, ('x' || md5(venue))::bit(32)::int, '101'::bit(5)::bigint FROM \"Trades\"",
+        "SELECT make_interval(days := 2, mins => 3)::text",
+        "SELECT * FROM unnest('{1,2}'::int[], '{}'::date[], ARRAY[true, NULL, false], string_to_array('a,b', ',')) WITH ORDINALITY",
+        "SELECT id, u.* FROM \"Trades\", unnest(ARRAY[id, id + 1], ARRAY[venue]) u",
+        "SELECT id, unnest(ARRAY[id, id + 1]), nullif(unnest(ARRAY[venue]), 'X'), unnest('{1,2,3}'::int[]) FROM \"Trades\"",
+        "SELECT unnest(ARRAY[1, 2, 3]), unnest(ARRAY['b', 'c', 'a']) AS second ORDER BY second LIMIT 1",
         "SELECT parse_ident('A . \"b.\"\"c\"')::text, array_lower(ARRAY[1], 2)"
       })
   void aDumpRestoresIntoPostgresWhichThenAnswersAlike(String query) throws SQLException {
     assertThat(Sql.rows(winnow, query))
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(Sql.rows(reference, query));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"'+00:00' HOUR TO MINUTE", "'-03:30' HOUR TO MINUTE", "'2' HOUR", "'05:45'"})
+  void anIntervalIsAZoneEastOfGreenwich(String interval) throws SQLException {
+    List<List<String>> shown = new ArrayList<>();
+    for (Connection db : List.of(winnow, reference)) {
+      Sql.execute(db, "BEGIN; SET LOCAL TIME ZONE INTERVAL " + interval);
+      shown.add(Sql.rows(db, "SELECT timestamptz '2026-01-05 09:00Z'::text"));
+      Sql.execute(db, "COMMIT");
+    }
+    assertThat(shown.getFirst()).isEqualTo(shown.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM unnest(?::bigint[], ?::timestamptz[], ?::int[])",
+        "SELECT unnest(?::bigint[]), unnest(?::timestamptz[]), unnest(?::int[])"
+      })
+  void aBulkInsertOfArraysKeepsItsOrderAndItsKeysExact(String rows) throws SQLException {
+    Sql.execute(
+        winnow, "CREATE TABLE bulk (id bigint, at timestamptz, place int, PRIMARY KEY (id, at))");
+    int count = 30_000;
+    Object[] times = Collections.nCopies(count, "2026-01-05 09:00Z").toArray();
+    try (PreparedStatement insert = winnow.prepareStatement("INSERT INTO bulk " + rows)) {
+      insert.setObject(1, LongStream.range(0, count).map(place -> place % 1000).toArray());
+      insert.setArray(2, winnow.createArrayOf("text", times));
+      insert.setObject(3, IntStream.range(0, count).toArray());
+      assertThat(insert.executeUpdate()).isEqualTo(count);
+      assertThat(Sql.rows(winnow, "SELECT count(*), max(place) FROM bulk"))
+          .containsExactly("1000|999");
+      times[7] = "2026-01-05 09:00:00.0000001Z";
+      insert.setArray(2, winnow.createArrayOf("text", times));
+      assertThatThrownBy(insert::execute).hasFieldOrPropertyWithValue("SQLState", "22000");
+    } finally {
+      Sql.execute(winnow, "DROP TABLE bulk");
+    }
   }
 
   @Test

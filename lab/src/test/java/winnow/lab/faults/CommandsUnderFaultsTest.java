@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
-import static winnow.tools.files.Commands.NOWHERE;
-import static winnow.tools.files.Commands.run;
+import static winnow.tools.backup.Commands.NOWHERE;
+import static winnow.tools.backup.Commands.run;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,11 +26,11 @@ import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.faults.Shim.Switch;
+import winnow.tools.backup.Backup;
+import winnow.tools.backup.BackupCrew;
+import winnow.tools.backup.Meddling;
 import winnow.tools.cli.Endpoint;
-import winnow.tools.files.Backup;
-import winnow.tools.files.BackupCrew;
-import winnow.tools.files.Meddling;
-import winnow.tools.files.Progress;
+import winnow.tools.client.Progress;
 
 /** The commands leave the one node of three that cannot do their work, even if they began there. */
 @Timeout(180)

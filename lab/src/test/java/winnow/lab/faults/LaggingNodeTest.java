@@ -30,6 +30,20 @@ class LaggingNodeTest {
   }
 
   @Test
+  void aNodeLagsIfOnlyItsUncachedReadsAreSlow(@TempDir Path dir) throws Exception {
+    try (Rig rig = new Rig(dir, 3, ProcessCluster.freePort(3), "512m", List.of())) {
+      rig.shim.set(1, Shim.Switch.READ_DELAY_MILLIS, 200);
+      while (rig.lagging().isEmpty()) {
+        Thread.sleep(200);
+      }
+      assertThat(rig.lagging()).isEqualTo(Map.of(1, "disk"));
+
+      rig.shim.set(1, Shim.Switch.READ_DELAY_MILLIS, 0);
+      rig.awaitNoneLagging();
+    }
+  }
+
+  @Test
   void aLeaderWithASlowDiskIsNamedAndGoneRoundUntilItRecovers(@TempDir Path dir) throws Exception {
     try (Rig rig = new Rig(dir, 3, ProcessCluster.freePort(3), "512m", List.of())) {
       int slow = rig.leader();

@@ -1,11 +1,15 @@
 package winnow.lab.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -20,12 +24,15 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 import winnow.base.net.Credentials;
@@ -33,10 +40,10 @@ import winnow.base.net.Secrets;
 import winnow.lab.cluster.ProcessCluster;
 
 /** A real Kafka broker in this process, with a plain port and one that needs TLS and a password. */
-final class Broker implements AutoCloseable {
+public final class Broker implements AutoCloseable {
   static final String PASSWORD = "open-sesame";
 
-  final String plain;
+  public final String plain;
   final String secured;
   final Credentials credentials;
 
@@ -50,7 +57,7 @@ final class Broker implements AutoCloseable {
   private final KafkaProducer<String, String> producer;
   private KafkaRaftServer server;
 
-  Broker(Path folder) throws Exception {
+  public Broker(Path folder) throws Exception {
     this(folder, ProcessCluster.freePort(3), Map.of());
   }
 
@@ -149,6 +156,10 @@ final class Broker implements AutoCloseable {
     server = start(settings);
   }
 
+  void restart() throws IOException {
+    elect(Map.of());
+  }
+
   private Path segment(String topic) {
     return logs.resolve(topic + "-0").resolve("0".repeat(20) + ".log");
   }
@@ -208,6 +219,43 @@ final class Broker implements AutoCloseable {
         .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
         .all()
         .get();
+  }
+
+  /** The messages that are committed, each partition's in order. */
+  public List<ConsumerRecord<byte[], byte[]>> consume(String topic) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            plain,
+            "isolation.level",
+            "read_committed",
+            "fetch.max.wait.ms",
+            20);
+    List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
+    try (var consumer =
+        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(each -> new TopicPartition(topic, each.partition()))
+              .toList();
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      // The end of what is written, so that a commit whose markers are on their way counts.
+      var ends = new HashMap<TopicPartition, Long>();
+      try (var all =
+          new KafkaConsumer<>(
+              Map.of("bootstrap.servers", plain),
+              new ByteArrayDeserializer(),
+              new ByteArrayDeserializer())) {
+        ends.putAll(all.endOffsets(partitions));
+      }
+      long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+      while (partitions.stream().anyMatch(each -> consumer.position(each) < ends.get(each))) {
+        consumer.poll(Duration.ofMillis(50)).forEach(messages::add);
+        assertThat(System.nanoTime()).isLessThan(deadline);
+      }
+    }
+    return messages;
   }
 
   /** How many messages a group has committed. */

@@ -21,9 +21,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.NodeConfig;
-import winnow.tools.files.Commands;
+import winnow.tools.backup.Commands;
 
-/** Runs the recipes of docs/fields.md as they are printed, and its rules for subscriptions. */
+/**
+ * Runs the recipes of docs/guide/fields.md as they are printed, and its rules for subscriptions.
+ */
 class FieldsPageTest {
   private static final String TOTALS = "SELECT count(*), sum(amount) FROM trades";
   private static final String CHANGED_TABLE =
@@ -65,7 +67,7 @@ class FieldsPageTest {
   }
 
   private static String printed(String pattern) throws Exception {
-    String page = Files.readString(Path.of("../docs/fields.md"));
+    String page = Files.readString(Path.of("../docs/guide/fields.md"));
     return Pattern.compile(pattern).matcher(page).results().findFirst().orElseThrow().group(1);
   }
 

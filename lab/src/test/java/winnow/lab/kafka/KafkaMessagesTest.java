@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
@@ -28,14 +29,18 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.door.message.AvroFields;
 import winnow.door.message.ProtoFiles;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
 /** Formats, maps and ALTER SUBSCRIPTION, from a real broker into three nodes. */
@@ -403,6 +408,103 @@ class KafkaMessagesTest {
     await("SELECT id FROM closed ORDER BY 1", "10", "11");
     await(
         "SELECT kafka_offset, error LIKE '%id = 9%closed before 10%' FROM closed_rejected", "1|t");
+  }
+
+  @Test
+  void producersGoOnWhileTheirColumnsAreWidenedAndDropped() throws Exception {
+    subscribe("changed_json", 1, "format json");
+    subscribe("changed_csv", 1, "format csv");
+    for (String table : List.of("changed_json", "changed_csv")) {
+      execute(
+          db,
+          "ALTER TABLE %s ALTER amount TYPE numeric(30,2), DROP at, ADD book text, ALTER book SET DEFAULT 'main'"
+              .formatted(table));
+    }
+    send(
+        "changed_json",
+        1,
+        "{\"id\": 1, \"amount\": 1e20, \"at\": \"2026-01-01Z\"}".getBytes(UTF_8));
+    send("changed_json", 2, "{\"id\": 2, \"book\": null}".getBytes(UTF_8));
+    send("changed_csv", 1, "1,100000000000000000000,2026-01-01Z".getBytes(UTF_8));
+    await("TABLE changed_json ORDER BY id", "1|100000000000000000000.00|main", "2||");
+    await("TABLE changed_csv", "1|100000000000000000000.00|main");
+    assertThatThrownBy(() -> execute(db, "ALTER TABLE changed_csv_rejected DROP raw"))
+        .hasMessageContaining("keeps its rejected messages");
+  }
+
+  @Test
+  void aBrokerThatThrottlesIsNeitherSilentNorAStall() throws Exception {
+    broker.createTopic("throttled", 1);
+    for (int id = 0; id < 1500; id++) {
+      send("throttled", id, "{\"id\": %d}%s".formatted(id, " ".repeat(1000)).getBytes(UTF_8));
+    }
+    producer.flush();
+    limitConsumers(50_000.0);
+    try {
+      // One node comes to the group when another already waits for its quota.
+      cluster.pause(2);
+      try {
+        create("throttled", "throttled", "format json");
+        await("SELECT count(*) > 0 FROM throttled", "t");
+      } finally {
+        cluster.resume(2);
+      }
+      for (int second = 0; second < 14; second++) {
+        Pause.millis(1000);
+        for (int node = 0; node < cluster.nodes(); node++) {
+          if (cluster.process(node).isPresent()) {
+            try (Connection own = cluster.connect(node)) {
+              assertThat(
+                      rows(own, "SELECT this_node FROM sys.subscriptions WHERE name = 'throttled'"))
+                  .noneMatch(state -> state.contains("no answer") || state.contains("stalled"));
+            }
+          }
+        }
+      }
+      assertThat(rows(db, "SELECT count(*) < 1500 FROM throttled")).containsExactly("t");
+    } finally {
+      limitConsumers(null);
+    }
+    await("SELECT count(*) FROM throttled", "1500");
+  }
+
+  @Test
+  void aDeletionInAvroCancelsItsRowAndItsTombstoneIsLeftOut() throws Exception {
+    String schema =
+        """
+        {"type": "record", "name": "Change", "fields": [
+          {"name": "before", "type": ["null", {"type": "record", "name": "Row", "fields": [
+            {"name": "id", "type": "long"}, {"name": "owner", "type": ["null", "string"]}]}]},
+          {"name": "after", "type": ["null", "Row"]}, {"name": "op", "type": "string"}]}""";
+    broker.createTopic("accounts", 1);
+    execute(
+        db,
+        """
+        CREATE TABLE accounts (bank text, id bigint, at bigint, owner text, gone bool,
+          PRIMARY KEY (bank, id, at)) WITH (version_column = at, cancel_column = gone);
+        CREATE SUBSCRIPTION accounts CONNECTION '%s' TOPIC 'accounts' INTO accounts
+        WITH (format avro, schema '%s', where 'op = c, op = d',
+          map '* = after, bank = $const."a, b", at = $offset, gone = $deleted')"""
+            .formatted(broker.plain, schema));
+    // Avro writes a union's branch, a length and a number doubled.
+    send("accounts", 1, new byte[] {0, 2, 2, 2, 6, 'a', 'n', 'n', 2, 'c'});
+    send("accounts", 1, new byte[] {2, 2, 0, 0, 2, 'd'});
+    producer.send(new ProducerRecord<>("accounts", "1", null));
+    send("accounts", 2, new byte[] {0, 2, 4, 2, 6, 'a', 'n', 'n', 2, 'c'});
+    await("TABLE accounts ORDER BY at", "a, b|1|0|ann|f", "a, b|1|1||t", "a, b|2|3|ann|f");
+    await("SELECT id FROM latest.accounts", "2");
+    await("TABLE accounts_rejected");
+  }
+
+  private static void limitConsumers(@Nullable Double bytesPerSecond) throws Exception {
+    var everyClient =
+        new ClientQuotaEntity(Collections.singletonMap(ClientQuotaEntity.CLIENT_ID, null));
+    var limit = new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond);
+    broker
+        .admin()
+        .alterClientQuotas(List.of(new ClientQuotaAlteration(everyClient, List.of(limit))))
+        .all()
+        .get();
   }
 
   private static void subscribe(String name, int partitions, String options) throws Exception {

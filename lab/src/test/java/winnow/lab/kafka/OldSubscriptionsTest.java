@@ -1,5 +1,6 @@
 package winnow.lab.kafka;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
@@ -12,56 +13,45 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.cluster.ledger.ClosingCommand;
-import winnow.door.session.definition.Subscription;
+import winnow.door.definition.Subscription;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
 
-/** Subscriptions from before the upgrade from 0.6.0 was finalized. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+/** Subscriptions that were made at level 1: by 0.6.0, or by 0.7.0 before it was finalized. */
 class OldSubscriptionsTest {
   private static final int OFFSET_COLUMN = 2;
-  private static final int NODES = 3;
 
   private static Broker broker;
-  private static ProcessCluster unfinalized;
+  private static EmbeddedNode shared;
 
   @BeforeAll
   static void start(@TempDir Path nodes, @TempDir Path kafka) throws Exception {
     broker = new Broker(kafka.resolve("broker"), ProcessCluster.freePort(3), Map.of());
-    ProcessCluster.run(
-        List.of("tar", "-xzf", "src/test/released/0.6.0.tar.gz", "-C", nodes.toString()), Map.of());
-    unfinalized = ProcessCluster.start(nodes, NODES);
+    shared = EmbeddedNode.start(nodes);
   }
 
   @AfterAll
   static void stop() throws Exception {
-    unfinalized.close();
+    shared.close();
     broker.close();
   }
 
   @Test
   void aTailThatIsLostBeforeTheFirstFetchIsNoticed() throws Exception {
-    try (Connection db = unfinalized.connect(0)) {
+    try (Connection db = shared.connect(0)) {
       broker.createTopic("cut", 1);
       send("cut", "{\"id\":0}");
       byte[] shorter = broker.replica("cut");
       send("cut", "{\"id\":1}");
-      subscribe(db, "cut", "start_offset latest, enabled false");
+      subscribeAsOld(db, "cut", "start_offset latest, enabled false");
 
       broker.elect(Map.of("cut", shorter));
       send("cut", "{\"id\":10}", "{\"id\":11}");
@@ -107,7 +97,7 @@ class OldSubscriptionsTest {
 
   @Test
   void aRetryTakesNoMessageOfAnEarlierSubscription() throws Exception {
-    try (Connection db = unfinalized.connect(0)) {
+    try (Connection db = shared.connect(0)) {
       succeedOneThatRejected(db, "again");
       retryOnceTold(db, "again", watermark(db), 0);
       assertThat(idsUpTo(db, "again", 2)).containsExactly("2");
@@ -117,16 +107,16 @@ class OldSubscriptionsTest {
 
   @Test
   void aRetryTakesNoMessageOfADeletedTopic() throws Exception {
-    try (Connection db = unfinalized.connect(0)) {
+    try (Connection db = shared.connect(0)) {
       broker.createTopic("reborn", 1);
       send("reborn", "{\"id\":1,\"fee\":1}");
-      subscribe(db, "reborn", "consumers 1");
+      subscribeAsOld(db, "reborn", "consumers 1");
       await(() -> number(db, "SELECT count(*) FROM reborn_rejected"), 1L);
       execute(db, "DROP SUBSCRIPTION reborn; DROP TABLE reborn");
       broker.deleteTopic("reborn");
       broker.createTopic("reborn", 1);
       send("reborn", "{\"id\":2}");
-      subscribe(db, "reborn", "consumers 1");
+      subscribeAsOld(db, "reborn", "consumers 1");
       assertThat(idsUpTo(db, "reborn", 2)).containsExactly("2");
 
       retryOnceTold(db, "reborn", watermark(db), 0);
@@ -139,15 +129,15 @@ class OldSubscriptionsTest {
 
   @Test
   void aRetryTakesWhatAnEarlierSubscriptionTookToo() throws Exception {
-    try (Connection db = unfinalized.connect(0)) {
+    try (Connection db = shared.connect(0)) {
       broker.createTopic("twice", 1);
       send("twice", "{\"id\":1,\"fee\":1}");
-      subscribe(db, "twice", "consumers 1");
+      subscribeAsOld(db, "twice", "consumers 1");
       await(() -> number(db, "SELECT count(*) FROM twice_rejected"), 1L);
       retry(db, "twice");
       execute(db, "DROP SUBSCRIPTION twice; DROP TABLE twice");
       // Under 0.6.0, to read the message again would add no row either.
-      subscribe(db, "twice", "enabled false");
+      subscribeAsOld(db, "twice", "enabled false");
 
       retryOnceTold(db, "twice", 0, watermark(db));
 
@@ -191,26 +181,16 @@ class OldSubscriptionsTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE)
   void aRunningSubscriptionWaitsOnlyAtAFieldThatMayHaveBeenRenamed() throws Exception {
-    try (Connection db = unfinalized.connect(0)) {
+    try (Connection db = shared.connect(0)) {
       broker.createTopic("lax", 1);
       execute(db, "CREATE TABLE lax (id int PRIMARY KEY, amount int)");
-      execute(
-          db,
-          "CREATE SUBSCRIPTION lax CONNECTION '%s' TOPIC 'lax' INTO lax WITH (map 'id = ref', consumers 1)"
-              .formatted(broker.plain));
+      createAsOld(db, "lax", "map 'id = ref', consumers 1");
       send("lax", "{\"ref\":1,\"amount\":5,\"memo\":0}", "{\"ref\":\"002\",\"amount\":5}");
       assertThat(idsUpTo(db, "lax", 2)).containsExactly("1", "2");
 
-      execute(db, "ALTER CLUSTER FINALIZE UPGRADE");
-      for (int node = 0; node < NODES; node++) {
-        try (Connection each = unfinalized.connect(node)) {
-          await(() -> number(each, "SELECT level FROM sys.coverage") > 1, true);
-        }
-      }
       send("lax", "{\"ref\":3,\"amt\":5}", "{\"ref\":\"004\",\"amount\":5}", "{\"ref\":5}");
-      await(() -> statesOf("lax").toString().contains("say unknown_fields skip"), true);
+      await(() -> stateOf(db, "lax").contains("say unknown_fields skip"), true);
       String group =
           rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = 'lax'").getFirst();
       assertThat(broker.committed(group)).isLessThanOrEqualTo(2);
@@ -225,10 +205,10 @@ class OldSubscriptionsTest {
 
   @Test
   void aRetryTakesItsOwnMessageFromBelowItsStart() throws Exception {
-    try (Connection db = unfinalized.connect(0)) {
+    try (Connection db = shared.connect(0)) {
       broker.createTopic("rewound", 1);
       send("rewound", "{\"id\":1,\"fee\":1}");
-      subscribe(db, "rewound", "start_offset 1, enabled false");
+      subscribeAsOld(db, "rewound", "start_offset 1, enabled false");
       // All that 0.6.0 wrote after the group's offsets were set back from outside.
       execute(
           db,
@@ -244,14 +224,14 @@ class OldSubscriptionsTest {
   }
 
   @Test
-  void noRejectedMessageGetsATimeThat060WouldTakeForItsOwn() throws Exception {
-    try (Connection db = unfinalized.connect(0)) {
+  void aBadMessageFromAClosedPeriodGetsARowAtALaterTime() throws Exception {
+    try (Connection db = shared.connect(0)) {
       broker.createTopic("overdue", 1);
       try (var producer = broker.producer(Map.of())) {
         long twoDaysAgo = Instant.now().minus(2, ChronoUnit.DAYS).toEpochMilli();
         producer.send(new ProducerRecord<>("overdue", 0, twoDaysAgo, "", "bad")).get();
       }
-      subscribe(db, "overdue", "enabled false");
+      subscribeAsOld(db, "overdue", "enabled false");
       execute(
           db,
           "ALTER TABLE overdue_rejected CLOSE kafka_time BEFORE '%s'"
@@ -259,32 +239,22 @@ class OldSubscriptionsTest {
       execute(db, "ALTER SUBSCRIPTION overdue ENABLE");
 
       String count = "SELECT count(*) FROM overdue_rejected";
-      Set<String> states = new HashSet<>();
-      await(
-          () -> {
-            states.addAll(statesOf("overdue"));
-            return number(db, count) > 0
-                || states.stream().anyMatch(each -> each.contains("closed"));
-          },
-          true);
-
-      assertThat(number(db, count + " WHERE error LIKE 'its time%'")).isZero();
-      long named = number(db, count);
+      await(() -> number(db, count), 1L);
+      assertThat(number(db, count + " WHERE error LIKE 'its time%'")).isOne();
       execute(db, "DROP SUBSCRIPTION overdue");
-      KnownBug.shows("rejected rows", () -> assertThat(named).as("rejected rows").isOne());
     }
   }
 
   @Test
   void aRejectedMessageKeepsItsRowWhenThoseOfAnEarlierSubscriptionExpire() throws Exception {
-    try (Connection db = unfinalized.connect(0)) {
+    try (Connection db = shared.connect(0)) {
       broker.createTopic("heir", 1);
       send("heir", "bad");
-      subscribe(db, "heir", "consumers 1");
+      subscribeAsOld(db, "heir", "consumers 1");
       await(() -> number(db, "SELECT count(*) FROM heir_rejected"), 1L);
       execute(db, "DROP SUBSCRIPTION heir; DROP TABLE heir");
       long between = number(db, "SELECT watermark()");
-      subscribe(db, "heir", "consumers 1");
+      subscribeAsOld(db, "heir", "consumers 1");
       String group =
           rows(db, "SELECT consumer_group FROM sys.subscriptions WHERE name = 'heir'").getFirst();
       await(() -> broker.committed(group), 1L);
@@ -328,28 +298,18 @@ class OldSubscriptionsTest {
     }
   }
 
-  private static List<String> statesOf(String name) throws SQLException {
-    List<String> states = new ArrayList<>();
-    for (int node = 0; node < NODES; node++) {
-      try (Connection db = unfinalized.connect(node)) {
-        states.addAll(
-            rows(
-                db,
-                "SELECT coalesce(this_node, '') FROM sys.subscriptions WHERE name = '"
-                    + name
-                    + "'"));
-      }
-    }
-    return states;
+  private static String stateOf(Connection db, String name) throws SQLException {
+    return rows(db, "SELECT this_node FROM sys.subscriptions WHERE name = '" + name + "'")
+        .toString();
   }
 
   private static void succeedOneThatRejected(Connection db, String name) throws Exception {
     broker.createTopic(name, 1);
     send(name, "{\"id\":1,\"fee\":1}", "{\"id\":2}");
-    subscribe(db, name, "start_offset 0");
+    subscribeAsOld(db, name, "start_offset 0");
     await(() -> number(db, "SELECT count(*) FROM " + name + "_rejected"), 1L);
     execute(db, "DROP SUBSCRIPTION %1$s; DROP TABLE %1$s".formatted(name));
-    subscribe(db, name, "start_offset 1, consumers 1");
+    subscribeAsOld(db, name, "start_offset 1, consumers 1");
   }
 
   private static void dropOneThatRetried(Connection db, String name) throws Exception {
@@ -364,11 +324,7 @@ class OldSubscriptionsTest {
   /** Retries the node's only subscription, once that is as 0.6.0 stored it after a retry. */
   private static void retryAfter060(EmbeddedNode node, Connection db, String name)
       throws Exception {
-    Subscription old = Subscription.all(node.ledger().state().catalog()).getFirst();
-    for (String bound : List.of("first_seq", "strict")) {
-      old = old.with(bound, null);
-    }
-    node.ledger().propose(old.with("retry", "1").storeOptions()).get();
+    node.ledger().propose(asOld(node, name).with("retry", "1").storeOptions()).get();
     retryOnceTold(db, name, 0, watermark(db));
   }
 
@@ -394,11 +350,42 @@ class OldSubscriptionsTest {
   }
 
   private static void subscribe(Connection db, String name, String options) throws SQLException {
+    createTable(db, name);
+    create(db, name, options);
+  }
+
+  private static void subscribeAsOld(Connection db, String name, String options) throws Exception {
+    createTable(db, name);
+    createAsOld(db, name, options);
+  }
+
+  private static void createTable(Connection db, String name) throws SQLException {
     execute(db, "SET winnow.fresh = on; CREATE TABLE " + name + " (id int PRIMARY KEY)");
+  }
+
+  private static void create(Connection db, String name, String options) throws SQLException {
     execute(
         db,
         "CREATE SUBSCRIPTION %1$s CONNECTION '%2$s' TOPIC '%1$s' INTO %1$s WITH (%3$s)"
             .formatted(name, broker.plain, options));
+  }
+
+  /** On the shared node. It reads nothing until it is as level 1 stored it. */
+  private static void createAsOld(Connection db, String name, String options) throws Exception {
+    boolean enabled = !options.contains("enabled false");
+    create(db, name, enabled ? options + ", enabled false" : options);
+    shared.ledger().propose(asOld(shared, name).storeOptions()).get();
+    if (enabled) {
+      execute(db, "ALTER SUBSCRIPTION " + name + " ENABLE");
+    }
+  }
+
+  private static Subscription asOld(EmbeddedNode node, String name) {
+    return Subscription.all(node.ledger().state().catalog()).stream()
+        .filter(each -> each.name().equals(name))
+        .collect(onlyElement())
+        .with("first_seq", null)
+        .with("strict", null);
   }
 
   private static List<String> idsUpTo(Connection db, String table, long last) throws Exception {

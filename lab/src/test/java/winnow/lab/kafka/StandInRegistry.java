@@ -15,19 +15,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import winnow.base.net.Credentials;
 
-/** The two requests of Confluent's protocol that a consumer makes, behind TLS and a password. */
+/** The requests of Confluent's protocol that Winnow makes, behind TLS and a password. */
 final class StandInRegistry implements AutoCloseable {
   static final String PASSWORD = "mellon-1954";
+
+  private static final int FIRST_POSTED_ID = 1000;
 
   final String url;
   volatile boolean away;
 
   private final HttpsServer server;
+  private final CopyOnWriteArrayList<String> posted = new CopyOnWriteArrayList<>();
   private final Map<String, Map<String, Object>> answers = new ConcurrentHashMap<>();
 
   StandInRegistry(Credentials credentials) throws Exception {
@@ -68,6 +72,10 @@ final class StandInRegistry implements AutoCloseable {
     answers.put("/subjects/feed%2F" + id + "/versions/1", answer);
   }
 
+  String posted(int id) {
+    return posted.get(id - FIRST_POSTED_ID);
+  }
+
   void addRule(int id, String phase, String kind, String mode, String type) {
     Map<String, String> rule = Map.of("name", "r" + id, "kind", kind, "mode", mode, "type", type);
     answers.get("/schemas/ids/" + id).put("ruleSet", Map.of(phase, List.of(rule)));
@@ -82,6 +90,12 @@ final class StandInRegistry implements AutoCloseable {
           exchange, 500, Map.of("error_code", 50001, "message", "Error in the backend data store"));
     } else if (!login.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
       send(exchange, 401, Map.of("error_code", 401, "message", "Unauthorized"));
+    } else if (exchange.getRequestMethod().equals("POST")) {
+      String schema =
+          new ObjectMapper().readTree(exchange.getRequestBody()).path("schema").asText();
+      posted.addIfAbsent(schema);
+      register(FIRST_POSTED_ID + posted.indexOf(schema), "AVRO", schema);
+      send(exchange, 200, Map.of("id", FIRST_POSTED_ID + posted.indexOf(schema)));
     } else if (found == null) {
       send(exchange, 404, Map.of("error_code", 40403, "message", "Schema not found"));
     } else {

@@ -16,7 +16,6 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.KeptViews;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -70,9 +69,7 @@ class AllAmendedTest {
       execute(db, "INSERT INTO t VALUES (-1, 1, false, -1, 0)");
       assertThat(timesAsLongAsItsQuery(db, 30_000)).as("held back by that row alone").isLessThan(5);
       amend(db, 1, 180_000);
-      double times = timesAsLongAsItsQuery(db, 31_800);
-      KnownBug.shows(
-          "a little behind", () -> assertThat(times).as("a little behind").isLessThan(2));
+      assertThat(timesAsLongAsItsQuery(db, 31_800)).as("a little behind").isLessThan(2);
 
       amend(db, 180_001, 1_500_000);
       assertThat(timesAsLongAsItsQuery(db, 45_000)).as("behind the amendments").isLessThan(2);

@@ -79,6 +79,9 @@ class ArrayParametersTest {
           id IN (SELECT unnest(?::bigint[])) |             | 01                  | 1
           note IN (SELECT unnest(?::text[])) | varchar     | 'y '                | 2
           at IN (SELECT unnest(?::timestamptz[])) |        | 2030-05-01 14:00+05 | 1
+          id IN (SELECT unnest(?::int[]))    | numeric     | 1.5                 | 2
+          note IN (SELECT unnest(?::varchar(1)[])) | text  | xyz                 | 1
+          price IN (SELECT unnest(?::numeric(10,2)[])) |   | 2.125               | 1
           ?::bigint[] IS NULL                | int8        | 1                   |
           ?::bigint[] IS NOT NULL            |             | 1                   | 2
           ?::bigint[] = '{1, 1}'             |             | 01                  | 2
@@ -110,8 +113,9 @@ class ArrayParametersTest {
 
   @ParameterizedTest
   @CsvSource({"int8, int", "int8, real", "timestamp, timestamptz", "text, varchar(1)"})
-  void aCastThatCouldChangeElementsIsRefusedOutsideAny(String from, String to) throws SQLException {
-    try (PreparedStatement query = db.prepareStatement("SELECT unnest(?::" + to + "[])")) {
+  void aCastThatCouldChangeElementsIsRefusedOutsideAnyAndUnnest(String from, String to)
+      throws SQLException {
+    try (PreparedStatement query = db.prepareStatement("SELECT ?::" + to + "[]")) {
       query.setArray(1, db.createArrayOf(from, new Object[0]));
       assertThatThrownBy(query::execute)
           .isInstanceOfSatisfying(

@@ -544,7 +544,7 @@ class ExpiryTest {
     execute(db, "CREATE ROLE clerk IN ROLE feed");
     try (Connection clerk = DriverManager.getConnection(db.getMetaData().getURL(), "clerk", "")) {
       refused("42501", clerk, "ALTER TABLE t EXPIRE BEFORE " + cut);
-      refused("42501", clerk, "CALL sys.backup_finish('1', '1', '1')");
+      refused("42501", clerk, "CALL sys.backup_finish('1', '1', '1', 'folder', '0')");
     }
     execute(db, "ALTER TABLE t SET (expire_after_backup = on, retention = '1 second')");
     refused("55000", db, "ALTER TABLE t EXPIRE BEFORE " + cut);

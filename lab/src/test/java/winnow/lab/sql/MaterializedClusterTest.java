@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.KeptViews;
 import winnow.lab.cluster.Pause;
@@ -129,7 +128,7 @@ class MaterializedClusterTest {
   }
 
   @Test
-  void aLargeAggregateThatIsOftenAskedForIsKeptWithoutAView(@TempDir Path dir) throws Exception {
+  void aLargeAggregateThatIsOftenAskedForIsLearnt(@TempDir Path dir) throws Exception {
     String query =
         "SELECT n, count(*) FROM (SELECT account, count(*) n FROM t GROUP BY 1) g GROUP BY 1";
     try (ProcessCluster cluster = ProcessCluster.start(dir, 1);
@@ -138,9 +137,9 @@ class MaterializedClusterTest {
       execute(db, "INSERT INTO t SELECT i, i % 400000 FROM generate_series(1, 1200000) i");
       for (int tries = 0; tries < 100 && !KeptViews.answer(db, query); tries++) {
         assertThat(rows(db, query)).containsExactly("3|400000");
+        Pause.millis(200);
       }
-      boolean kept = KeptViews.answer(db, query);
-      KnownBug.shows("kept groups", () -> assertThat(kept).as("kept groups").isTrue());
+      assertThat(KeptViews.answer(db, query)).isTrue();
     }
   }
 

@@ -10,7 +10,7 @@ import java.sql.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.cluster.ledger.RelationCommand;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.View;
 import winnow.node.EmbeddedNode;
 
 /** Views with * of a sys table that had fewer columns in the release that made them. */

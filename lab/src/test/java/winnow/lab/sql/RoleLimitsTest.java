@@ -148,4 +148,26 @@ class RoleLimitsTest {
       assertThat(rows(boss, listed)).containsExactly("-1|-1");
     }
   }
+
+  @Test
+  void aRoleLogsInOnlyWhileItMayAndItsPasswordLasts() throws SQLException {
+    String listed = "SELECT rolcanlogin, rolvaliduntil::date FROM pg_roles WHERE rolname = 'temp'";
+    execute(admin, "CREATE ROLE temp PASSWORD 'hush' VALID UNTIL '2999-06-30' IN ROLE admin");
+    try (Connection earlier = as("temp")) {
+      refused("55006", earlier, "ALTER ROLE temp NOLOGIN");
+      refused("55006", earlier, "ALTER ROLE temp VALID UNTIL '2000-01-01'");
+      refused("22007", admin, "ALTER ROLE temp VALID UNTIL 'soon'");
+      execute(admin, "REVOKE admin FROM temp; ALTER ROLE temp NOLOGIN");
+      assertThat(rows(admin, listed)).containsExactly("f|2999-06-30");
+      refused("28000", () -> as("temp"));
+
+      execute(admin, "ALTER ROLE temp WITH LOGIN VALID UNTIL '2000-01-01'");
+      refused("42501", earlier, "ALTER ROLE temp PASSWORD 'new' VALID UNTIL 'infinity'");
+      execute(earlier, "ALTER ROLE temp PASSWORD 'new'");
+      assertThat(refused("28P01", () -> as("temp"))).contains("expired");
+    }
+    execute(admin, "ALTER ROLE temp VALID UNTIL 'infinity'");
+    assertThat(rows(admin, listed)).containsExactly("t|");
+    as("temp").close();
+  }
 }

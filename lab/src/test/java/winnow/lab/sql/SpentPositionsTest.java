@@ -145,9 +145,7 @@ class SpentPositionsTest extends OnSpendingNode {
   /** The key shards stand for those of a node that is up to date. */
   private static boolean isInAQuery() {
     return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames.anyMatch(frame -> frame.getClassName().startsWith("winnow.query.engine.")));
+        .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith("winnow.query.")));
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -383,7 +384,11 @@ class SwappedCopyTest {
     Refusal.refused("42P01", () -> run(admin, "TABLE t@"));
   }
 
-  /** The feeds pause for about as long as a swap takes, so that many swaps meet rows in flight. */
+  /**
+   * The feeds pause for about as long as a swap takes, so that many swaps meet rows in flight. On
+   * shared cores a swap outlasts their longest pause, and none gets through.
+   */
+  @Tag("alone")
   @ParameterizedTest
   @ValueSource(strings = {"", "; INSERT INTO t@ VALUES (-1)"})
   void noAcknowledgedRowIsLeftBehindWhileFeedsRun(String ownRow) throws Exception {

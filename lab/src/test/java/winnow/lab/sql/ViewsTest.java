@@ -147,7 +147,6 @@ class ViewsTest {
 
     assertThat(rows(db, "SELECT installed_rank FROM u WHERE installed_on > '2020-01-01'"))
         .containsExactly("1");
-    refused("0A000", db, "CREATE INDEX i ON t (a)");
     refused("0A000", db, "ALTER TABLE u ADD CONSTRAINT other PRIMARY KEY (success)");
     refused(
         "0A000", db, "CREATE TABLE old (k int PRIMARY KEY, installed_on timestamp DEFAULT now())");

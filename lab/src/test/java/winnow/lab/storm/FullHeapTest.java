@@ -20,7 +20,7 @@ import winnow.KnownBug;
 import winnow.lab.cluster.Crew;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
-import winnow.tools.files.Commands;
+import winnow.tools.backup.Commands;
 
 @Tag("alone")
 class FullHeapTest {
@@ -66,6 +66,37 @@ class FullHeapTest {
           .contains("6 rows added");
       assertThat(IntStream.range(0, 3)).allMatch(node -> cluster.process(node).isPresent());
     }
+  }
+
+  @Test
+  void fourTablesOfWideRowsAreRestoredAtOnceByASmallNode(@TempDir Path folder) throws Exception {
+    try (ProcessCluster cluster =
+            new ProcessCluster(folder.resolve("nodes"), 1, ProcessCluster.freePort(1), Map.of());
+        Connection sql = cluster.up("256m", List.of()).connect(0);
+        Crew crew = new Crew()) {
+      Sql.execute(sql, "CREATE TABLE huge (id int PRIMARY KEY, t text)");
+      RandomGenerator random = new SplittableRandom(1);
+      for (int id = 1; id <= 6; id++) {
+        byte[] noise = new byte[id % 3 == 0 ? 150_000 : 5_900_000];
+        random.nextBytes(noise);
+        copy(sql, id, Base64.getEncoder().encodeToString(noise));
+      }
+      Path backup = folder.resolve("backup");
+      assertThat(Commands.run(cluster, "backup", backup)).contains("6 rows added");
+      List<String> copies = List.of("a", "b", "c", "d");
+
+      crew.await(
+          copies.stream().map(as -> crew.start(as, () -> restore(cluster, backup, as))).toList());
+
+      for (String table : copies) {
+        assertThat(Sql.number(sql, "SELECT count(*) FROM " + table)).isEqualTo(6);
+      }
+    }
+  }
+
+  private static void restore(ProcessCluster cluster, Path backup, String table) {
+    assertThat(Commands.run(cluster, "restore", backup, "--table", "huge", "--as", table))
+        .endsWith("exit 0");
   }
 
   @Test

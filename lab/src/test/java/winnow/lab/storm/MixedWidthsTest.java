@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
-import winnow.tools.files.Commands;
+import winnow.tools.backup.Commands;
 
 /** Tables in which neither the mean width nor the last rows tell how wide the next ones are. */
 class MixedWidthsTest {

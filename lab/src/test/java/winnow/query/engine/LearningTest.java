@@ -16,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.Endpoints;
 import winnow.lab.cluster.KeptViews;
@@ -47,8 +48,7 @@ class LearningTest {
   private Connection plain;
 
   private void start(String... settings) throws Exception {
-    Map<String, String> values =
-        new HashMap<>(Map.of("learn.leastRows", "10000", "learn.diskPercent", "25"));
+    Map<String, String> values = new HashMap<>(Map.of("learn.leastRows", "10000"));
     Stream.of(settings).map(one -> one.split("=")).forEach(one -> values.put(one[0], one[1]));
     node = EmbeddedNode.startWithFreeBytes(dir, freeBytes::get, values);
     db = node.connect(0);
@@ -190,6 +190,25 @@ class LearningTest {
   }
 
   @Test
+  @Timeout(120)
+  void oneCheapQueryDoesNotHoldUpTheLearningOfItsShape() throws Exception {
+    start("extent.rows=4000", "learn.leastRows=20000");
+    execute(db, TABLE);
+    for (int from = 0; from < 40_000; from += 4000) {
+      execute(db, ROWS.formatted(from, from + 3999));
+    }
+    while (rows(db, "SELECT 1 FROM sys.extents WHERE state = 'frozen'").size() < 9) {
+      Pause.millis(50);
+    }
+    String report = "SELECT sum(quantity) FROM fills WHERE day >= '%s'";
+    rows(db, report.formatted("2026-03-02"));
+    rows(db, report.formatted("2026-03-03"));
+    Pause.millis(600);
+    rows(db, report.formatted("2026-04-01"));
+    awaitLearnt("day|");
+  }
+
+  @Test
   void aCheapRollUpSparesAProjection() throws Exception {
     startWithRows();
     teach(LearningTest::ofMember);
@@ -214,6 +233,19 @@ class LearningTest {
     pester(plain, LearningTest::ofMember);
     pester(db, i -> "EXPLAIN " + ofMember(i));
     assertThat(rows(db, LEARNT)).isEmpty();
+  }
+
+  @Test
+  void groupsWhoseEqualKeysMayBeSpeltDifferentlyAreScanned() throws Exception {
+    startWithRows();
+    String grouped = "SELECT round(feed, id % 3), count(*) FROM fills GROUP BY 1";
+    pester(db, _ -> grouped);
+    assertThat(rows(db, LEARNT)).isEmpty();
+    teach(i -> "SELECT count(*) FROM fills WHERE round(feed, id % 3) = " + i);
+    assertThat(KeptViews.answer(db, grouped)).isFalse();
+    teach(
+        _ ->
+            "SELECT date_part('dow', day), extract(hour FROM at), count(*) FROM fills GROUP BY 1, 2");
   }
 
   @Test

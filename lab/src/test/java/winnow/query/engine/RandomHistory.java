@@ -1,11 +1,13 @@
 package winnow.query.engine;
 
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -19,6 +21,19 @@ import winnow.query.engine.DealModel.Deal;
 final class RandomHistory {
   static final int EXTENT_ROWS = 12;
   private static final int RECENT_ROWS = 3;
+
+  private static final int STEPS_PER_CHANGE = 6;
+
+  /** None changes what a question of the model shows. A swap undoes those before it. */
+  private final Iterator<String> columnChanges =
+      List.of(
+              "ALTER account TYPE text",
+              "DROP fee",
+              "ALTER fee TYPE numeric(30,2), ALTER account TYPE text",
+              "ALTER quantity TYPE bigint, ALTER fee DROP NOT NULL, ALTER fee DROP DEFAULT",
+              "DROP fee",
+              "ADD fee text")
+          .iterator();
 
   private final Connection writer;
   private final Random random;
@@ -43,8 +58,8 @@ final class RandomHistory {
     Sql.execute(
         writer,
         """
-        CREATE TABLE %s (day date, id int, version int, cancelled bool, account text,
-          quantity bigint, at timestamptz, note%d text, PRIMARY KEY (day, id, version))
+        CREATE TABLE %s (day date, id int, version int, cancelled bool, account varchar(1),
+          quantity int, at timestamptz, fee numeric(9,2) NOT NULL DEFAULT 1, note%d text, PRIMARY KEY (day, id, version))
         WITH (version_column = version, cancel_column = cancelled)"""
             .formatted(name, notes));
   }
@@ -97,13 +112,31 @@ final class RandomHistory {
       }
       default -> expireBefore(past.get(random.nextInt(beforeSwap, past.size())));
     }
+    if (past.size() % STEPS_PER_CHANGE == 0 && columnChanges.hasNext()) {
+      alter(columnChanges.next());
+    }
     noteWatermark();
   }
 
   private void expireBefore(DealModel cut) throws SQLException {
-    alter("EXPIRE BEFORE " + cut.watermark());
+    for (int tries = 0; !tryToExpireBefore(cut.watermark()); tries++) {
+      assertThat(tries).as("%s", Sql.rows(writer, "TABLE sys.sinks")).isLessThan(12);
+    }
     expired = Math.max(expired, cut.sent().size());
     floor = Math.max(floor, cut.watermark());
+  }
+
+  /** The statement waits some seconds for a sink that is behind, and is then refused. */
+  private boolean tryToExpireBefore(long watermark) throws SQLException {
+    try {
+      alter("EXPIRE BEFORE " + watermark);
+      return true;
+    } catch (SQLException refused) {
+      if (!String.valueOf(refused.getMessage()).contains("has written only the rows below")) {
+        throw refused;
+      }
+      return false;
+    }
   }
 
   private void noteWatermark() throws SQLException {
@@ -120,12 +153,20 @@ final class RandomHistory {
     while (sent.size() < first + rows) {
       sent.add(next.get());
     }
-    Sql.execute(
-        writer,
+    String insert =
         "INSERT INTO deals (%s) VALUES %s"
             .formatted(
-                DealModel.COLUMNS,
-                sent.stream().skip(first).map(Deal::sql).collect(joining(", "))));
+                DealModel.COLUMNS, sent.stream().skip(first).map(Deal::sql).collect(joining(", ")));
+    if (first % 2 == 0) {
+      Sql.execute(writer, insert);
+    } else {
+      List<Deal> winners = new DealModel(0, sent, first, 0).winners();
+      assertThat(Sql.rows(writer, insert + " RETURNING id, version, account"))
+          .isEqualTo(
+              winners.stream()
+                  .map(deal -> deal.id() + "|" + deal.version() + "|" + deal.account())
+                  .toList());
+    }
   }
 
   /** Some are of a day that stays open. */

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
@@ -73,9 +72,7 @@ class UnreachableKeysTest {
 
       Throwable refusal = catchThrowable(() -> Sql.rows(sql, "SELECT min(v + 1) FROM latest.t"));
 
-      KnownBug.shows(
-          "statement timeout",
-          () -> assertThat(refusal).hasMessageContaining("cannot look up the key"));
+      assertThat(refusal).hasMessageContaining("cannot look up the key");
     }
   }
 

@@ -29,7 +29,7 @@ class PlaceInLineTest {
   private final WorkKind kind;
   private final SimNode keeper;
   private final SimNode reader;
-  private final Read read;
+  private final ScanCoordinator read;
   private final CompletableFuture<Optional<List<Batch>>> firstPage;
 
   PlaceInLineTest() {

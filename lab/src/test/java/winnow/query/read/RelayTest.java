@@ -69,7 +69,7 @@ class RelayTest {
     List<Expr> id = List.of(new Expr.Ref(0, Type.INT8));
     Plan groups = new Plan.Aggregate(scan, id, List.of(countOf(id)), Plan.Phase.PARTIAL);
     SimNode reader = stage.world.member(1);
-    Read read =
+    ScanCoordinator read =
         stage.readsOf(reader).open(stage.plan(watermark, scan), Fragment.of(groups, Bindings.NONE));
 
     List<Batch> all = new ArrayList<>();
@@ -125,7 +125,7 @@ class RelayTest {
     return stage.world.nowMillis() - start;
   }
 
-  private Read open(long firstSeq, long watermark) {
+  private ScanCoordinator open(long firstSeq, long watermark) {
     Plan.Scan scan = stage.scan(WINNERS);
     List<Expr> id = List.of(new Expr.Ref(0, Type.INT8));
     Plan partial = new Plan.Aggregate(scan, List.of(), List.of(countOf(id)), Plan.Phase.PARTIAL);
@@ -135,7 +135,7 @@ class RelayTest {
     return stage.readsOf(stage.world.member(1)).open(plan, Fragment.of(partial, Bindings.NONE));
   }
 
-  private long count(Read read) {
+  private long count(ScanCoordinator read) {
     long count = 0;
     Optional<List<Batch>> page = stage.world.await(read.next());
     for (; page.isPresent(); page = stage.world.await(read.next())) {

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.cluster.ledger.MemberCommand;
 
 /** Two of three holders are alive, and get few rows done in each turn, as with slow disks. */
 class SlowHolderTest {
@@ -26,8 +26,35 @@ class SlowHolderTest {
 
   @Test
   void aScanLeavesHoldersWhosePagesComeInTimeButCoverLittle() {
-    long millis = scanMillis(1_000);
-    KnownBug.shows(TAKEN, () -> assertThat(millis).as(TAKEN).isLessThan(PROMPT_MILLIS));
+    assertThat(scanMillis(1_000)).as(TAKEN).isLessThan(PROMPT_MILLIS);
+  }
+
+  @Test
+  void laterScansAvoidAHolderThatWasSlowAndTryItAgainAfterAWhile() {
+    Stage stage = new Stage(2, 5, Map.of(2, host -> serveSlowly(host, 1_000)));
+    stage.number(stage.open(List.of(2, 3, 4)), ROWS);
+    stage.cover();
+    stage.world.runFor(100);
+
+    assertThat(scanMillis(stage)).isBetween(1_000L, 2_000L);
+    assertThat(scanMillis(stage)).isLessThan(100);
+    stage.world.runFor(15_000);
+    assertThat(scanMillis(stage)).isBetween(1_000L, 2_000L);
+  }
+
+  @Test
+  void aHolderThatHasJustComeBackIsNotWaitedForAsLong() {
+    Stage stage = new Stage(2, 5, Map.of(2, host -> serveSlowly(host, 2_500)));
+    stage.number(stage.open(List.of(2, 3, 4)), ROWS);
+    stage.cover();
+    stage.world.runFor(100);
+    assertThat(scanMillis(stage)).isGreaterThan(2_500);
+
+    stage.world.consensus().commit(new MemberCommand.SetRestarting(2, true));
+    stage.world.runFor(15_000);
+    stage.world.consensus().commit(new MemberCommand.SetRestarting(2, false));
+    stage.world.runFor(100);
+    assertThat(scanMillis(stage)).isBetween(300L, 700L);
   }
 
   private static long scanMillis(long turnMillis) {
@@ -36,6 +63,10 @@ class SlowHolderTest {
     stage.number(stage.open(List.of(2, 3, 4)), ROWS);
     stage.cover();
     stage.world.runFor(100);
+    return scanMillis(stage);
+  }
+
+  private static long scanMillis(Stage stage) {
     long startMillis = stage.world.nowMillis();
     stage.world.await(stage.read(stage.nodes.getFirst(), WINNERS, ROWS));
     return stage.world.nowMillis() - startMillis;

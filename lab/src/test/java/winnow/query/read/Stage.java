@@ -62,7 +62,7 @@ final class Stage {
 
   private final Random random;
   private final StagedKeyShards keyShards = new StagedKeyShards();
-  private final Map<Integer, Reads> reads = new HashMap<>();
+  private final Map<Integer, ReadService> reads = new HashMap<>();
   private final Map<Long, Extent> frozen = new HashMap<>();
   private final Map<Holding, Integer> damagedFrom = new HashMap<>();
   private final Set<Holding> missing = new HashSet<>();
@@ -88,7 +88,7 @@ final class Stage {
               } else {
                 reads.put(
                     self,
-                    Reads.start(
+                    ReadService.start(
                         host,
                         ledger,
                         storeOf(self),
@@ -113,7 +113,7 @@ final class Stage {
         .resultNow();
   }
 
-  Reads readsOf(SimNode node) {
+  ReadService readsOf(SimNode node) {
     return reads.get(node.id());
   }
 

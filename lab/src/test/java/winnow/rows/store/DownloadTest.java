@@ -57,7 +57,7 @@ class DownloadTest {
     assertFails(
         stores.getLast().transfers().salvage(segment, SOURCES, new Throttle(RATE)),
         SqlState.UNAVAILABLE);
-    assertThat(stores.getLast().shelf().has(segment)).isFalse();
+    assertThat(stores.getLast().extentFiles().has(segment)).isFalse();
   }
 
   private void assertFails(CompletableFuture<Boolean> download, SqlState state) {

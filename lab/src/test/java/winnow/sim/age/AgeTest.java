@@ -33,7 +33,7 @@ class AgeTest {
     Costs old = ages.getLast();
     assertThat(old.replaced()).isEqualTo(521);
     assertThat(old.segments()).isGreaterThan(4 * young.segments());
-    assertThat(old.lots()).isLessThan(young.lots() * 3 / 2);
+    assertThat(old.placementGroups()).isLessThan(young.placementGroups() * 3 / 2);
     int mayGrow =
         64 * (old.volumes() - young.volumes()) + 128 * (old.replaced() - young.replaced());
     assertThat(old.snapshotBytes() - young.snapshotBytes()).isLessThan(mayGrow);
@@ -49,7 +49,7 @@ class AgeTest {
 
     assertThat(old.segments()).isBetween(50, young.segments() * 11 / 10);
     assertThat(old.volumes()).isBetween(1, young.volumes() + 2);
-    assertThat(old.lots()).isLessThan(young.lots() * 3 / 2);
+    assertThat(old.placementGroups()).isLessThan(young.placementGroups() * 3 / 2);
     assertThat(old.strayHolderSets()).isZero();
     assertThat(old.backgroundFetches()).isZero();
     assertThat(old.snapshotBytes() - young.snapshotBytes())

@@ -16,12 +16,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
-import winnow.tools.files.BackupCrew;
-import winnow.tools.files.Export;
-import winnow.tools.files.Meddling;
+import winnow.tools.backup.BackupCrew;
+import winnow.tools.backup.Meddling;
+import winnow.tools.export.Export;
 
 /** Commands that read at one watermark for longer than expired rows stay. */
 @Timeout(120)
@@ -156,7 +156,7 @@ class CommandsDuringExpiryTest {
     }
   }
 
-  private RowFloor floorOf(String table) {
+  private ExpiryBound floorOf(String table) {
     return node.ledger().state().catalog().floorOf(idOf(table));
   }
 

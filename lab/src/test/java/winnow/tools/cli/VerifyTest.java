@@ -23,8 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.wire.Envelope;
 import winnow.lab.cluster.ProcessCluster;
+import winnow.tools.backup.Meddling;
 import winnow.tools.cli.VerifySlice.Finding;
-import winnow.tools.files.Meddling;
 
 class VerifyTest {
   private static ProcessCluster cluster;

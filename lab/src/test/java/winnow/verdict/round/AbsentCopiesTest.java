@@ -36,6 +36,18 @@ class AbsentCopiesTest {
   }
 
   @Test
+  void aSilenceThatTheLinksHaveCountedIsNotAwaitedAgain() {
+    world.addNodes(5);
+    for (int silent : List.of(2, 3)) {
+      world.wires().cut(world.member(1), world.member(silent));
+      var _ = world.member(1).host().network().call(silent, new WillAnswer(0, 0, 1), 50);
+    }
+    world.runFor(60);
+
+    assertThat(millisUntilItDecidesAlone()).isBetween(100L, 200L);
+  }
+
+  @Test
   void silenceDoesNotExcuseMostNodes() {
     world.addNodes(3);
 
@@ -74,7 +86,7 @@ class AbsentCopiesTest {
 
   private long millisUntilItDecidesAlone() {
     Host leader = world.member(1).host();
-    AbsentCopies absent = new AbsentCopies(leader, leader.loop("order"));
+    AbsentCopies absent = new AbsentCopies(leader, world.member(1).ledger(), leader.loop("order"));
     LedgerState state = world.consensus().state();
     KeyMap.Range range = new KeyMap.Range(0, 1, List.of(1, 2, 3));
     Round round = new Round(0, 0, 1, List.of(), state.keyMap());

@@ -5,11 +5,6 @@ import java.util.function.Consumer;
 /** Hands each report to a test, which may pass it on to the real ones. */
 public record InterceptedReports(Reports real, Consumer<Report> interceptor) implements Reports {
   @Override
-  public void repeat(Report report) {
-    real.repeat(report);
-  }
-
-  @Override
   public void submit(Report report) {
     interceptor.accept(report);
   }

@@ -64,6 +64,23 @@ class ReplaysTest {
   }
 
   @Test
+  void aFewResendsThatAFaultHasHeldUpEarnTheirFeedNoRest() {
+    Table replayed = create("replayed");
+    replayedTable = replayed.id();
+    feed(1, create("fresh"));
+    world.await(ingest.write(0, replayed, rows(200)));
+
+    travelMillis = 1500;
+    long endSeq = world.await(ingest.write(0, replayed, rows(200)));
+    travelMillis = 0;
+    world.await(ledger.await(state -> state.watermark() >= endSeq, MILLIS));
+
+    long startMillis = host.nowMillis();
+    world.await(ingest.write(0, replayed, rows(200)));
+    assertThat(host.nowMillis() - startMillis).isLessThan(1000);
+  }
+
+  @Test
   void aFeedOfColdResendsIsNotSlowedWhileNobodyElseWrites() {
     replay(1);
     world.runFor(MILLIS);

@@ -115,6 +115,24 @@ class JudgingTest {
   }
 
   @Test
+  void aNodeThatFailsAgainBeforeItHasCaughtUpLosesItsRangesAsAfterAnyCrash() {
+    Court court = new Court(23, 5);
+    long table = court.createTable("t");
+    court.stream(table, 500, 30);
+    court.commit(new MemberCommand.SetRestarting(3, true));
+    court.world.member(3).kill();
+    court.world.runFor(3000);
+    court.world.member(3).start();
+    court.world.runFor(2000);
+    assertThat(court.state().cluster().lags(3)).as("up, and still marked").isTrue();
+
+    court.world.member(3).kill();
+    court.world.runFor(40_000);
+    assertThat(court.state().keyMap().ranges()).noneMatch(range -> range.copies().contains(3));
+    court.verifyEveryCopyJudgesNow(table);
+  }
+
+  @Test
   void verdictsSurviveThePowerGoingOnAllNodesAtOnce() {
     Court court = new Court(5, 3);
     long table = court.createTable("t");

@@ -20,7 +20,7 @@ class SilentCopiesTest {
   @Test
   void norBeforeTheUpgradeIsFinalized() {
     Court court = new Court(1, 2);
-    ClusterLevel.begin(ClusterLevel.FIRST, _ -> {});
+    ClusterLevel.begin(ClusterLevel.LOWEST, _ -> {});
     try {
       goesOn(court);
     } finally {

@@ -12,8 +12,8 @@ import java.util.Optional;
  * creation, rename or deletion only once {@link #syncFolder} has followed it.
  */
 public interface Disk {
-  /** Creates an empty file, replacing any of that name. */
-  DiskFile create(String name);
+  /** Creates an empty file, replacing any of that name. It is {@link DiskClaim#guard guarded}. */
+  DiskFile create(String name, DiskClaim claim);
 
   DiskFile open(String name);
 
@@ -75,7 +75,7 @@ public interface Disk {
   /** Durably replaces a small file, so that a crash leaves the old content or the new. */
   default void replace(String name, byte[] bytes) {
     String draft = name + ".tmp";
-    try (DiskFile file = create(draft)) {
+    try (DiskFile file = create(draft, DiskClaim.UNLIMITED)) {
       file.write(0, bytes, 0, bytes.length);
       file.sync();
     }

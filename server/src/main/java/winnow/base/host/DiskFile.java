@@ -50,6 +50,9 @@ public interface DiskFile extends AutoCloseable {
     reading.run();
   }
 
+  /** Has the next read of a synced range come from the disk, and not from the page cache. */
+  default void evict(long from, long to) {}
+
   @Override
   void close();
 

@@ -2,18 +2,22 @@ package winnow.base.host;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import winnow.base.row.WinnowException;
 
 /**
  * The account of a node's free disk space. Each {@link Use} must leave some of it to those that
  * matter more, and the ledger, which never asks, has the rest. Safe from any thread. Only {@link
- * #measure} and {@link #noteWritten} wait for the disk.
+ * #measure}, {@link #noteWritten} and its claims wait for the disk.
  */
 public final class DiskRoom {
   /** What space is wanted for, in the order in which a filling disk refuses it. */
   public enum Use {
     /** Copies that could as well stay where they are. */
     BALANCE,
-    /** More copies of rows or key ranges, and temporary files. */
+    /** Spills and projections. */
+    QUERIES,
+    /** More copies of rows or key ranges, and large spools. */
     COPY,
     /** A file that is made beside the one that it replaces. */
     REWRITE,
@@ -59,6 +63,7 @@ public final class DiskRoom {
 
   private final LongSupplier gauge;
   private final long reserveBytes;
+  private final long keptFromQueriesBytes;
   private final AtomicLong unmeasuredBytes = new AtomicLong();
   private final Refusal keyRange = new Refusal();
   private final Refusal shardRewrite = new Refusal();
@@ -67,6 +72,11 @@ public final class DiskRoom {
   private long claimedBytes;
 
   public DiskRoom(LongSupplier gauge, long reserveBytes) {
+    this(gauge, reserveBytes, 0);
+  }
+
+  private DiskRoom(LongSupplier gauge, long reserveBytes, long keptFromQueriesBytes) {
+    this.keptFromQueriesBytes = keptFromQueriesBytes;
     this.gauge = gauge;
     this.reserveBytes = reserveBytes;
     measure();
@@ -77,7 +87,10 @@ public final class DiskRoom {
     // The node's own files count, so that a restart on a disk that it has filled changes nothing.
     long whole = free + disk.usedBytes(8 * MOST_RESERVE_BYTES - free);
     long share = Math.clamp(whole / 8, LEAST_RESERVE_BYTES, MOST_RESERVE_BYTES);
-    return new DiskRoom(disk::freeBytes, settings.getLong(Setting.STORE_RESERVE_BYTES, share));
+    return new DiskRoom(
+        disk::freeBytes,
+        settings.getLong(Setting.STORE_RESERVE_BYTES, share),
+        settings.getLong(Setting.EXEC_KEEP_FREE_DISK_BYTES));
   }
 
   /** For files that share no disk with a ledger. */
@@ -85,11 +98,22 @@ public final class DiskRoom {
     return new DiskRoom(() -> Long.MAX_VALUE, 0);
   }
 
-  /** What the files of queries must leave free. */
-  public static long keptFromQueries(Disk disk, Settings settings) {
-    return Math.max(
-        settings.getLong(Setting.EXEC_KEEP_FREE_DISK_BYTES),
-        of(disk, settings).keptBytes(Use.COPY));
+  /** For files that may grow while the disk {@link #admits} it. */
+  public DiskClaim claim(Use use, Supplier<WinnowException> refusal) {
+    return bytes -> {
+      if (!admits(use, bytes)) {
+        throw refusal.get();
+      }
+    };
+  }
+
+  /** Counts bytes that are about to be written. It says no only after a look at the disk. */
+  public boolean admits(Use use, long bytes) {
+    noteWritten(bytes);
+    if (!allows(use)) {
+      measure();
+    }
+    return allows(use);
   }
 
   /**
@@ -104,6 +128,7 @@ public final class DiskRoom {
   public long keptBytes(Use use) {
     return switch (use) {
       case BALANCE -> 4 * reserveBytes;
+      case QUERIES -> Math.max(keptFromQueriesBytes, keptBytes(Use.COPY));
       case COPY -> reserveBytes * 3 / 2;
       // Once rows are refused it takes nothing from them, and may be what lets them in again.
       case REWRITE -> full ? keptBytes(Use.KEYS) : reserveBytes * 9 / 8;
@@ -113,6 +138,11 @@ public final class DiskRoom {
       case EXPIRY -> Math.min(reserveBytes / 4, LEAST_RESERVE_BYTES);
       case MARKER -> 1;
     };
+  }
+
+  /** As last measured. */
+  public long freeBytes() {
+    return freeBytes;
   }
 
   /** As last measured. */

@@ -21,6 +21,9 @@ public interface Host {
     return loop(name);
   }
 
+  /** Notes that a feed awaits this node's short tasks, and will send again at once. */
+  default void hurry() {}
+
   /** Monotonic time, from an arbitrary start. */
   long nowMillis();
 
@@ -46,6 +49,9 @@ public interface Host {
   RandomGenerator random();
 
   Disk disk();
+
+  /** The one account of that disk's free space. The first call may wait for the disk. */
+  DiskRoom room();
 
   Network network();
 

@@ -43,11 +43,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public DiskFile create(String name) {
+  public DiskFile create(String name, DiskClaim claim) {
     Path path = root.resolve(name);
     makeFolder(parent(path));
     delete(name);
-    return files.open(files.watched(() -> Files.createFile(path)));
+    return claim.guard(files.open(files.watched(() -> Files.createFile(path))));
   }
 
   @Override

@@ -197,6 +197,11 @@ final class LocalFile implements DiskFile {
   }
 
   @Override
+  public void evict(long from, long to) {
+    Advice.evict(path, from, to);
+  }
+
+  @Override
   public void close() {
     synchronized (mapping) {
       if (mappings != null) {

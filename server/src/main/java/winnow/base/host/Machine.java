@@ -1,5 +1,6 @@
 package winnow.base.host;
 
+import com.google.common.base.Suppliers;
 import com.sun.management.OperatingSystemMXBean;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The real host: threads, the system's clocks, and the disk and network it is given. */
@@ -20,6 +23,7 @@ public final class Machine implements Host, AutoCloseable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Disk disk;
+  private final Supplier<DiskRoom> room = Suppliers.memoize(() -> DiskRoom.of(disk(), settings()));
   private final Network network;
   private final Settings settings;
   private final MeterRegistry meters;
@@ -27,6 +31,7 @@ public final class Machine implements Host, AutoCloseable {
   private final long memoryBytes;
   private final SecureRandom seeds = new SecureRandom();
   private final List<ThreadLoop> loops = new CopyOnWriteArrayList<>();
+  private final AtomicInteger hurries = new AtomicInteger();
   private final long startNanos = System.nanoTime();
 
   /** The last argument is told of anything that a loop's task throws. */
@@ -64,6 +69,16 @@ public final class Machine implements Host, AutoCloseable {
   @Override
   public Loop lightLoop(String name) {
     return add(new ThreadLoop(name, () -> !patience().isLargeCluster(), onBrokenInvariant));
+  }
+
+  @Override
+  public void hurry() {
+    hurries.incrementAndGet();
+  }
+
+  /** How often it was told to {@link #hurry} since the last call. */
+  int takeHurry() {
+    return hurries.getAndSet(0);
   }
 
   private Loop add(ThreadLoop loop) {
@@ -104,6 +119,11 @@ public final class Machine implements Host, AutoCloseable {
   @Override
   public Network network() {
     return network;
+  }
+
+  @Override
+  public DiskRoom room() {
+    return room.get();
   }
 
   @Override

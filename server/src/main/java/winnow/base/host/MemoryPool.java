@@ -48,6 +48,11 @@ public class MemoryPool {
     return (long) (capacity - free.availablePermits()) * UNIT_BYTES;
   }
 
+  /** Whether an empty claim waits for room. */
+  public boolean isAwaited() {
+    return free.hasQueuedThreads();
+  }
+
   private static int units(long bytes) {
     return Math.clamp(Math.ceilDiv(bytes, UNIT_BYTES), 0, Integer.MAX_VALUE);
   }
@@ -120,6 +125,20 @@ public class MemoryPool {
       if (!awaitResize(Math.min(bytes, capacityBytes() + allowance), WAIT_MILLIS)) {
         throw exhausted();
       }
+    }
+
+    /** As {@link #resize}, but what exceeds the pool counts too, as an overdraft. */
+    public void resizeBeyondPool(long bytes) {
+      resize(bytes);
+      int more = units(bytes - allowance) - held.get();
+      try {
+        if (more > 0 && !overdraw(this, more, WAIT_MILLIS)) {
+          throw exhausted();
+        }
+      } catch (InterruptedException interrupt) {
+        throw new WinnowException(SqlState.CANCELED, "canceling statement", null, interrupt);
+      }
+      held.addAndGet(Math.max(0, more));
     }
 
     @Override

@@ -31,6 +31,11 @@ public interface Network {
   /** Finds a member's address. */
   interface Directory {
     Optional<String> addressOf(int node);
+
+    /** Whether the ledger has marked it down, so far as this node knows. Safe from any thread. */
+    default boolean isDown(int node) {
+      return false;
+    }
   }
 
   void send(int node, Message message);

@@ -70,7 +70,8 @@ public final class Patience {
     return forSize(promptMillis) + (onTime ? Math.min(extraMillis, ON_TIME_MILLIS) : extraMillis);
   }
 
-  private long forSize(long promptMillis) {
+  /** The same without regard to lateness, as for the gap between routine checks. */
+  public long forSize(long promptMillis) {
     return promptMillis * (large ? LARGE_CLUSTER_FACTOR : 1);
   }
 

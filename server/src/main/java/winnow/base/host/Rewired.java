@@ -17,6 +17,11 @@ public record Rewired(Host host, Network network) implements Host {
   }
 
   @Override
+  public void hurry() {
+    host.hurry();
+  }
+
+  @Override
   public long nowMillis() {
     return host.nowMillis();
   }
@@ -44,6 +49,11 @@ public record Rewired(Host host, Network network) implements Host {
   @Override
   public Disk disk() {
     return host.disk();
+  }
+
+  @Override
+  public DiskRoom room() {
+    return host.room();
   }
 
   @Override

@@ -21,6 +21,7 @@ public enum Setting {
   EXEC_SPILL_BYTES("exec.spillBytes"),
   EXPIRY_GRACE_MILLIS("expiry.graceMillis", 20_000),
   EXPIRY_HOLD_MILLIS("expiry.holdMillis", 86_400_000),
+  EXPIRY_TIMES_MILLIS("expiry.timesMillis", 90 * 86_400_000L),
   EXTENT_AGE_MILLIS("extent.ageMillis", 3_600_000),
   EXTENT_BYTES("extent.bytes"),
   EXTENT_IDLE_MILLIS("extent.idleMillis", 2000),
@@ -32,6 +33,14 @@ public enum Setting {
   INDEX_MEMORY_BYTES("index.memoryBytes"),
   INDEX_SCRUB_MILLIS("index.scrubMillis", 10_000),
   INGEST_LINGER_MILLIS("ingest.lingerMillis", 8),
+
+  /**
+   * With 1, feeds that await each small statement gain a tenth or two beside reports. It is off
+   * because other programs that fill the cores can then stop the node for seconds. Turn it on where
+   * the node has its cores to itself. See journal/eager-feeds.md.
+   */
+  INGEST_RIGHT_OF_WAY("ingest.rightOfWay", 0),
+
   INGEST_SLOW_MILLIS("ingest.slowMillis", 400),
   INGEST_TIMEOUT_MILLIS("ingest.timeoutMillis", 8_000),
   /**
@@ -48,12 +57,7 @@ public enum Setting {
   JUDGE_SPLIT_BYTES("judge.splitBytes", 32L << 30),
   JUDGE_THREADS("judge.threads"),
   LEARN_CPU_PERCENT("learn.cpuPercent", 10),
-  /**
-   * With 25, repeated reports get projections, and are then fast on a long history and right after
-   * a restart. It is 0, which learns nothing, since making them slows a cluster that is near its
-   * limit. Turn it on where reports scan thousands of segments. See journal/projections.md.
-   */
-  LEARN_DISK_PERCENT("learn.diskPercent", 0),
+  LEARN_DISK_PERCENT("learn.diskPercent", 25),
   LEARN_IDLE_MILLIS("learn.idleMillis", 4 * 86_400_000),
   LEARN_LEAST_ROWS("learn.leastRows", 500_000),
   LEDGER_ACCEPT_DAMAGE("ledger.accept_damage", 0),
@@ -64,7 +68,7 @@ public enum Setting {
   ORDER_BACKLOG_KEYS("order.backlogKeys", 50_000),
   ORDER_CUT_MILLIS("order.cutMillis"),
   ORDER_PACE_MILLIS("order.paceMillis"),
-  ORDER_PREVIEW_ROWS("order.previewRows", 16_384),
+  ORDER_PREVIEW_ROWS("order.previewRows", 65_536),
   ORDER_WINDOW_ROWS("order.windowRows", 200_000),
   PROJECTION_RUN_ROWS("projection.runRows", 4 << 20),
   QUERY_CACHE_BYTES("query.cacheBytes"),
@@ -77,6 +81,9 @@ public enum Setting {
   SCRUB_BYTES_PER_SECOND("scrub.bytesPerSecond", 32 << 20),
   SCRUB_PAUSE_MILLIS("scrub.pauseMillis", 20_000),
   STOP_GRACE_MILLIS("stop.graceMillis", 20_000),
+  STORAGE_CACHE_BYTES("storage.cacheBytes", 1 << 30),
+  STORAGE_CHECKPOINT_MILLIS("storage.checkpointMillis", 60_000),
+  STORAGE_SCRUB_BYTES("storage.scrubBytes", 16 << 20),
   STORE_OPEN_SEGMENTS("store.openSegments", 2_048),
   STORE_RESERVE_BYTES("store.reserveBytes"),
   STORE_VOLUME_SEGMENTS("store.volumeSegments", 1_024);

@@ -28,7 +28,7 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to, int 
   static final byte VERSION = 6;
 
   Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
-    this(kind, call, tag, cluster, from, to, ClusterLevel.current());
+    this(kind, call, tag, cluster, from, to, ClusterLevel.toTell());
   }
 
   enum Kind {

@@ -53,6 +53,11 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     }
 
     void closed(Link link);
+
+    /** Whether others have found the peer silent too, so that no call need wait out its time. */
+    default boolean isGivenUpByOthers() {
+      return false;
+    }
   }
 
   /**
@@ -105,7 +110,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     this.queues = queues;
     this.watcher = watcher;
     this.calls = new OpenCalls(channel.eventLoop(), this::expire);
-    this.outlet = new Outlet(channel);
+    this.outlet = new Outlet(channel, queues.allBytes());
     outlet.hold();
   }
 
@@ -130,13 +135,13 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     // A write that fails closes the channel at once, which frees whatever is still early.
     List<ByteBuf> frames = List.copyOf(early);
     early.clear();
-    earlyBytes = 0;
+    countEarly(-earlyBytes);
     frames.forEach(outlet::write);
   }
 
   void send(ByteBuf frame) {
     if (!tryWrite(frame)) {
-      outlet.later(() -> write(frame));
+      writeLater(frame, () -> {});
     }
   }
 
@@ -147,14 +152,25 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   CompletableFuture<Object> call(long id, ByteBuf frame, Type answerType, long timeoutMillis) {
     CompletableFuture<Object> answer = calls.open(id, answerType, timeoutMillis);
     if (!tryWrite(frame)) {
-      outlet.later(
-          () -> {
-            if (!write(frame)) {
-              fail(id, unavailable("cannot be reached"));
-            }
-          });
+      writeLater(frame, () -> fail(id, unavailable("cannot be reached")));
     }
     return answer;
+  }
+
+  /** It asks at once too, since callers can outrun the channel's thread. */
+  private void writeLater(ByteBuf frame, Runnable refused) {
+    if (!queues.admits(0, frame.readableBytes())) {
+      frame.release();
+      outlet.later(refused);
+      return;
+    }
+    outlet.later(
+        frame,
+        () -> {
+          if (!write(frame)) {
+            refused.run();
+          }
+        });
   }
 
   /**
@@ -252,7 +268,11 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     hasty = !patience.isLargeCluster() && !patience.isLate();
     if (isWaiting()) {
       long silentMillis = ++silentTicks * TICK_MILLIS;
-      if (!pinged && silentMillis >= patience.millis(PING_MILLIS)) {
+      boolean down = watcher.isGivenUpByOthers();
+      if (down && pinged && silentMillis >= SUSPECT_MILLIS) {
+        failCalls("is down");
+      }
+      if (!pinged && (down || silentMillis >= patience.millis(PING_MILLIS))) {
         pinged = true;
         ping();
       } else if (silentMillis >= patience.millis(CLOSE_AT_TICK * TICK_MILLIS)) {
@@ -306,7 +326,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
       if (frame.kind() == Frame.Kind.FAILURE) {
         throw ((Frame.Failure) Codec.read(in, Frame.Failure.class)).toException();
       }
-      ClusterLevel.reached(frame.level());
+      ClusterLevel.heard(frame.level());
       call.answer().complete(Codec.read(in, call.answerType()));
     } catch (WinnowException failure) {
       call.answer().completeExceptionally(failure);
@@ -330,7 +350,8 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   }
 
   private boolean write(ByteBuf frame) {
-    if (closed || !queues.admits(earlyBytes + (connected ? channel.bytesBeforeWritable() : 0))) {
+    long queuedBytes = earlyBytes + (connected ? channel.bytesBeforeWritable() : 0);
+    if (closed || !queues.admits(queuedBytes, frame.readableBytes())) {
       frame.release();
       return false;
     }
@@ -340,9 +361,14 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
       outlet.write(frame);
     } else {
       early.add(frame);
-      earlyBytes += frame.readableBytes();
+      countEarly(frame.capacity());
     }
     return true;
+  }
+
+  private void countEarly(long bytes) {
+    earlyBytes += bytes;
+    queues.allBytes().addAndGet(bytes);
   }
 
   private void expire(Call call) {
@@ -363,6 +389,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     closed = true;
     early.forEach(ByteBuf::release);
     early.clear();
+    countEarly(-earlyBytes);
     held.forEach(Held::drop);
     held.clear();
     if (sliced != null) {
@@ -375,8 +402,12 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     } else if (!retired && idleTicks.get() < IDLE_TICKS) {
       watcher.broken();
     }
+    failCalls("cannot be reached");
+  }
+
+  private void failCalls(String why) {
     for (Call call : calls.takeAll()) {
-      call.answer().completeExceptionally(unavailable("cannot be reached"));
+      call.answer().completeExceptionally(unavailable(why));
     }
   }
 

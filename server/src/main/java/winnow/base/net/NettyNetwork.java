@@ -303,7 +303,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .register()
             .channel();
     Frame ping = new Frame(Frame.Kind.PING, 0, 0, me.cluster, me.self, route.node);
-    Link link = new Link(channel, route.address, ping, Queues.OF_PROCESS, watcher(route));
+    Link link = new Link(channel, route.address, ping, Queues.of(route.lane), watcher(route));
     channel
         .eventLoop()
         .execute(
@@ -343,6 +343,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
         if (route.node != NOBODY) {
           suspects.put(route.node, new Suspicion(route.lane, true));
         }
+      }
+
+      @Override
+      public boolean isGivenUpByOthers() {
+        // The ledger's own calls are how a node comes back.
+        return route.lane != Message.Lane.CONTROL && identity.directory.isDown(route.node);
       }
 
       @Override
@@ -419,7 +425,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .addLast(new FlushConsolidationHandler(64, true))
             .addLast(new FrameReader(lane -> accepted ? intakeOf(lane) : unbounded, patience));
         if (accepted) {
-          channel.pipeline().addLast(new Accepted(new Outlet(channel)));
+          channel
+              .pipeline()
+              .addLast(new Accepted(new Outlet(channel, Queues.OF_PROCESS.allBytes())));
         }
       }
     };
@@ -462,7 +470,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       try {
         checkAddressee(frame);
         if (frame.cluster() != 0 && frame.cluster() == identity.cluster) {
-          ClusterLevel.reached(frame.level());
+          ClusterLevel.heard(frame.level());
         }
         // The sender's own pings are stuck behind a frame that had to wait.
         if (frame.kind() == Frame.Kind.PING || arrival.room().waited()) {
@@ -482,7 +490,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         }
       }
       if (outcome != null && frame.kind() == Frame.Kind.REQUEST) {
-        reply(context.channel(), frame, type, outcome);
+        reply(context.channel(), Queues.of(arrival.lane()), frame, type, outcome);
       }
     }
 
@@ -509,14 +517,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
       }
     }
 
-    private void reply(Channel channel, Frame request, Class<?> type, CompletableFuture<?> answer) {
+    private void reply(
+        Channel channel, Queues queues, Frame request, Class<?> type, CompletableFuture<?> answer) {
       answer
           .thenApply(
               value -> {
-                if (!Queues.OF_PROCESS.admits(channel.bytesBeforeWritable())) {
-                  throw unavailable(identity.self, "has too many answers waiting to be read");
+                requireRoom(queues, channel, 0);
+                ByteBuf frame =
+                    request.reply(Frame.Kind.ANSWER).with(Handlers.answerType(type), value);
+                try {
+                  requireRoom(queues, channel, frame.readableBytes());
+                  return frame.retain();
+                } finally {
+                  frame.release();
                 }
-                return request.reply(Frame.Kind.ANSWER).with(Handlers.answerType(type), value);
               })
           .exceptionally(
               failure -> {
@@ -528,6 +542,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
                     .with(Frame.Failure.class, Frame.Failure.of(failure));
               })
           .thenAccept(frame -> outlet.send(traffic.sent(type, frame)));
+    }
+
+    private void requireRoom(Queues queues, Channel channel, int frameBytes) {
+      if (!queues.admits(channel.bytesBeforeWritable(), frameBytes)) {
+        throw unavailable(identity.self, "has too many answers waiting to be read");
+      }
     }
 
     @Override

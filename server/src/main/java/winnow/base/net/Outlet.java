@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLEngine;
@@ -40,6 +41,7 @@ public final class Outlet {
   private record Rest(ChannelOutboundInvoker entry, ByteBuf bytes, ChannelPromise sent) {}
 
   private final Channel channel;
+  private final AtomicLong queuedBytes;
 
   /** The writes, tasks and holds that nothing may overtake. */
   private final AtomicInteger inTheWay = new AtomicInteger();
@@ -53,6 +55,12 @@ public final class Outlet {
   private @Nullable Rest rest;
 
   public Outlet(Channel channel) {
+    this(channel, new AtomicLong());
+  }
+
+  /** It adds the memory of its queued frames to the count. */
+  Outlet(Channel channel, AtomicLong queuedBytes) {
+    this.queuedBytes = queuedBytes;
     this.channel = channel;
   }
 
@@ -64,7 +72,7 @@ public final class Outlet {
     ChannelPromise sent = channel.newPromise();
     try {
       if (!tryWrite(frame, sent)) {
-        later(() -> write(channel, frame, sent));
+        later(frame, () -> write(channel, frame, sent));
       }
     } catch (RejectedExecutionException shutDown) {
       sent.tryFailure(shutDown);
@@ -178,6 +186,18 @@ public final class Outlet {
             });
   }
 
+  /** The same for a task that takes a frame, which counts as queued until then. */
+  void later(ByteBuf frame, Runnable task) {
+    int heldBytes = frame.capacity();
+    later(
+        () -> {
+          queuedBytes.addAndGet(-heldBytes);
+          task.run();
+        });
+    // Only now, since a thread that has shut down takes no task.
+    queuedBytes.addAndGet(heldBytes);
+  }
+
   /** Only on the channel's thread. */
   ChannelFuture write(ByteBuf frame) {
     return write(channel, frame, channel.newPromise());
@@ -189,10 +209,13 @@ public final class Outlet {
     ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
     // An empty write passes even before the handshake.
     boolean settles = tls != null && bytes.isReadable();
+    int heldBytes = bytes.capacity();
+    queuedBytes.addAndGet(heldBytes);
     return entry
         .writeAndFlush(bytes, sent)
         .addListener(
             _ -> {
+              queuedBytes.addAndGet(-heldBytes);
               if (settles && sent.isSuccess()) {
                 settledTls = tls;
               }

@@ -41,7 +41,10 @@ public final class Joining {
     if (part.columns().size() == table.fields().size()) {
       return part;
     }
-    List<Column> columns = new ArrayList<>(part.columns());
+    List<Column> columns = new ArrayList<>();
+    for (Column column : part.columns()) {
+      columns.add(WideNumerics.inFormOf(table.fields().get(columns.size()).type(), column));
+    }
     Map<Type.Form, Column> nulls = new EnumMap<>(Type.Form.class);
     for (Field added : table.fields().subList(columns.size(), table.fields().size())) {
       columns.add(

@@ -37,6 +37,7 @@ public record SqlState(String code) {
   public static final SqlState UNDEFINED_PARAMETER = new SqlState("42P02");
   public static final SqlState TOO_MANY_COLUMNS = new SqlState("54011");
   public static final SqlState TOO_COMPLEX = new SqlState("54001");
+  public static final SqlState CROWDED = new SqlState("53000");
   public static final SqlState DISK_FULL = new SqlState("53100");
   public static final SqlState BAD_WINDOW = new SqlState("42P20");
   public static final SqlState NAME_TOO_LONG = new SqlState("42622");

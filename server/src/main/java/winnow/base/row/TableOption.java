@@ -1,5 +1,6 @@
 package winnow.base.row;
 
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,15 @@ public enum TableOption {
   CANCEL_COLUMN,
   RETENTION,
   EXPIRE_AFTER_BACKUP,
+  KEEP_LOCAL,
   CLOSE_COLUMN,
   CLOSE_AFTER,
   TIME_OF_DAY,
   SPLIT_OLD_LOADS,
   NAMES_SINCE;
+
+  /** Those that act as time passes. A restore leaves them off. */
+  public static final List<TableOption> RULES = List.of(RETENTION, CLOSE_AFTER, KEEP_LOCAL);
 
   private final String sqlName = name().toLowerCase(Locale.ROOT);
 

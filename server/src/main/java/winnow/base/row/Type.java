@@ -34,6 +34,12 @@ public record Type(Kind kind, int precision, int scale) {
 
   public static final Type TEXT_ARRAY = arrayOf(Kind.TEXT);
 
+  /** A text such as "1 2" in a result from pg_catalog. Only clients tell it from other text. */
+  public static final Type INT2_VECTOR = new Type(Kind.TEXT, ANY, 0);
+
+  /** The same for an array of the catalog's names. */
+  public static final Type NAME_ARRAY = new Type(Kind.TEXT, 63, TEXT_ARRAY.scale);
+
   /** Which {@link Column} a builder of this type makes. */
   public enum Form {
     LONG,
@@ -62,13 +68,13 @@ public record Type(Kind kind, int precision, int scale) {
   public int oid() {
     Type element = element();
     return element == null
-        ? kind.oid()
+        ? (kind == Kind.TEXT && scale == 0 ? 22 : kind.oid())
         : switch (element.kind) {
           case BOOL -> 1000;
           case BYTEA -> 1001;
           case INT2 -> 1005;
           case INT4 -> 1007;
-          case TEXT -> 1009;
+          case TEXT -> precision == ANY ? 1009 : 1003;
           case CHAR -> 1014;
           case VARCHAR -> 1015;
           case INT8 -> 1016;
@@ -89,6 +95,19 @@ public record Type(Kind kind, int precision, int scale) {
         || kind == Kind.INTERVAL
         || (kind == Kind.CHAR && precision == ANY)
         || (kind == Kind.NUMERIC && scale == ANY);
+  }
+
+  /** Whether every value of another type is one of this, with the same digits or characters. */
+  public boolean holdsAllOf(Type other) {
+    return switch (kind) {
+      case INT4 -> other.kind == Kind.INT2 || other.kind == Kind.INT4;
+      case INT8 -> other.kind.isInteger();
+      case NUMERIC -> other.kind == kind && other.scale == scale && other.precision <= precision;
+      case TEXT, VARCHAR ->
+          (other.kind == Kind.TEXT || other.kind == Kind.VARCHAR)
+              && (precision == ANY || (other.precision != ANY && other.precision <= precision));
+      default -> equals(other);
+    };
   }
 
   /** A table's columns are always LONG or BYTES. */

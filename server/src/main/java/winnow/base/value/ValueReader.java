@@ -95,6 +95,16 @@ public interface ValueReader {
     };
   }
 
+  /** For a column that has been widened: its senders and backups may know a smaller size. */
+  static ValueReader binaryIntegerUpTo(Type type) {
+    ValueReader own = binary(type);
+    ValueReader small = binary(Type.INT2);
+    ValueReader medium = type.kind() == Kind.INT8 ? binary(Type.INT4) : own;
+    return (bytes, from, to, into) ->
+        (to - from == Short.BYTES ? small : to - from == Integer.BYTES ? medium : own)
+            .read(bytes, from, to, into);
+  }
+
   /** A column of one value, read from text. */
   static Column parse(Type type, ZoneId zone, String text) {
     ColumnBuilder builder = new ColumnBuilder(type.form(), 1);

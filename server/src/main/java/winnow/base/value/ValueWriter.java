@@ -1,6 +1,7 @@
 package winnow.base.value;
 
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Objects;
 import java.util.UUID;
 import winnow.base.row.BytesColumn;
@@ -47,6 +48,13 @@ public interface ValueWriter {
 
   /** Writes the binary format. */
   static ValueWriter binary(Type type) {
+    if (type.equals(Type.INT2_VECTOR)) {
+      ValueWriter array = ArrayText.binaryWriter(Type.INT2);
+      ValueWriter text = text(Type.TEXT, ZoneOffset.UTC);
+      return (column, row, out) ->
+          array.write(
+              BytesColumn.of("{" + text.string(column, row).replace(' ', ',') + "}"), 0, out);
+    }
     Type element = type.element();
     return element == null ? BinaryFormat.writer(type) : ArrayText.binaryWriter(element);
   }

@@ -1,7 +1,5 @@
 package winnow.base.wire;
 
-import winnow.base.row.SqlState;
-import winnow.base.row.WinnowException;
 import winnow.base.wire.schema.Section;
 
 /** Holds back those lines of one section that the {@link ClusterLevel} does not allow yet. */
@@ -19,8 +17,7 @@ final class LevelGate {
     int level = ClusterLevel.current();
     Section.Line line = highest > level ? section.line(number) : null;
     if (line != null && line.since() > level) {
-      throw new WinnowException(
-          SqlState.WRONG_STATE,
+      throw ClusterLevel.refusal(
           "%s of %s needs level %d, and the cluster is at level %d"
               .formatted(line.name(), section.name(), line.since(), level),
           "Upgrade every node, and run ALTER CLUSTER FINALIZE UPGRADE.");

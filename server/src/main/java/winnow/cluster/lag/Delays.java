@@ -6,7 +6,7 @@ import winnow.cluster.ledger.Member.LagCause;
  * What a node makes others wait for.
  *
  * @param processorMillis how late a timer ran
- * @param diskMillis how long a small sync takes
+ * @param diskMillis how long a small sync and an uncached read take
  * @param linkMillis a round trip to its quickest peer
  */
 record Delays(double processorMillis, double diskMillis, double linkMillis) {

@@ -13,6 +13,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.overlay.Seating;
 
 /**
  * Measures this node's delays, has a {@link LagJudge} weigh them, and keeps the ledger told.
@@ -26,6 +27,7 @@ public final class LagWatch {
   private static final long LEAST_GAP_MILLIS = 30;
 
   private static final long MOST_GAP_MILLIS = 130;
+  private static final int LEADING_LEVEL = 3;
   private static final Logger LOG = LoggerFactory.getLogger(LagWatch.class);
 
   private final Host host;
@@ -34,8 +36,9 @@ public final class LagWatch {
   private final RandomGenerator random;
   private final LagJudge judge;
   private final PeerProbes peers;
-  private final SyncProbe disk;
+  private final DiskProbe disk;
   private final ProcessorLoad load;
+  private boolean leadsBusily;
   private boolean proposing;
 
   private LagWatch(Host host, Ledger ledger) {
@@ -47,13 +50,13 @@ public final class LagWatch {
     judge =
         new LagJudge(
             host.settings().getLong(Setting.LEDGER_LAG_MS),
-            self == null ? null : self.lagging(),
+            self == null ? null : self.slowness(),
             host.nowMillis());
     load = new ProcessorLoad(host);
     peers =
         PeerProbes.start(
             host, ledger, loop, () -> new PeerProbes.Vitals(judge.usualMillis(), load.percent()));
-    disk = SyncProbe.start(host);
+    disk = DiskProbe.start(host);
   }
 
   public static void start(Host host, Ledger ledger) {
@@ -80,7 +83,16 @@ public final class LagWatch {
         host.patience().isLargeCluster(),
         now);
     lookLater();
-    publish(judge.cause());
+    leadsBusily = leadsAsWorker() && (leadsBusily || load.isTooBusyToLeadAndWork());
+    publish(judge.cause() == null && leadsBusily ? Member.LagCause.LEADING : judge.cause());
+  }
+
+  /** Whether this node leads a large cluster that is still too small to spare its voters. */
+  private boolean leadsAsWorker() {
+    return ledger.leader() == ledger.self()
+        && host.patience().isLargeCluster()
+        && ledger.state().releases().level() >= LEADING_LEVEL
+        && !Seating.of(ledger.state().cluster()).isSpared(ledger.self());
   }
 
   private void publish(Member.@Nullable LagCause cause) {
@@ -95,6 +107,8 @@ public final class LagWatch {
     }
     if (cause == null) {
       LOG.info("This node keeps up with its peers again");
+    } else if (cause == Member.LagCause.LEADING) {
+      LOG.info("Leading keeps this node busy, so rows, keys and reads go round it");
     } else {
       LOG.warn(
           "This node lags, because of its {}: its delays are about {} ms, and its peers' {} ms",

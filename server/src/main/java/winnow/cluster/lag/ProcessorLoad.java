@@ -7,6 +7,9 @@ final class ProcessorLoad {
   private static final long SPAN_MILLIS = 1_000;
   private static final int BUSY_PERCENT = 60;
 
+  /** The kernel and the host take as much again for a leader's many small messages. */
+  private static final int LEADER_BUSY_PERCENT = 33;
+
   private final Host host;
   private volatile int percent;
   private long measuredMillis;
@@ -31,6 +34,10 @@ final class ProcessorLoad {
   /** How much of its cores' time the node used in about the last second. Safe from any thread. */
   int percent() {
     return percent;
+  }
+
+  boolean isTooBusyToLeadAndWork() {
+    return percent >= LEADER_BUSY_PERCENT;
   }
 
   /**

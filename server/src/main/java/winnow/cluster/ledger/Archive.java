@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
- * A table's older segments, as far as the ledger knows them: the lots that say who holds them, and
- * the volumes that list them. {@link Volumes} finds single ones. Immutable.
+ * A table's older segments, as far as the ledger knows them: the placement groups that say who
+ * holds them, and the volumes that list them. {@link Volumes} finds single ones. Immutable.
  */
 public final class Archive {
   static final Archive EMPTY = new Archive(TreePMap.empty(), List.of(), Removed.NONE);
 
-  record Stored(TreePMap<Long, Lot> lots, List<Volume> volumes, @Nullable Removed removed) {}
+  record Stored(
+      TreePMap<Long, PlacementGroup> placementGroups,
+      List<Volume> volumes,
+      @Nullable Removed removed) {}
 
   /**
    * What has left the table for good, from the archive or from among its newer segments.
@@ -30,7 +33,7 @@ public final class Archive {
     static final Removed NONE = new Removed(Segments.Sums.ZERO, 0, -1, List.of());
   }
 
-  private final TreePMap<Long, Lot> lots;
+  private final TreePMap<Long, PlacementGroup> placementGroups;
   private final List<Volume> volumes;
   private final Segments.Sums sums;
   private final Removed removed;
@@ -38,32 +41,40 @@ public final class Archive {
   /** The volumes' bounds, then those of each two of them, and so on up to one. */
   private final List<List<Bounds>> levels;
 
-  private Archive(TreePMap<Long, Lot> lots, List<Volume> volumes, Removed removed) {
-    this(lots, volumes, removed, levelsOf(volumes));
+  private Archive(
+      TreePMap<Long, PlacementGroup> placementGroups, List<Volume> volumes, Removed removed) {
+    this(placementGroups, volumes, removed, levelsOf(volumes));
   }
 
   private Archive(
-      TreePMap<Long, Lot> lots, List<Volume> volumes, Removed removed, List<List<Bounds>> levels) {
+      TreePMap<Long, PlacementGroup> placementGroups,
+      List<Volume> volumes,
+      Removed removed,
+      List<List<Bounds>> levels) {
     this.removed = removed;
-    this.lots = lots;
+    this.placementGroups = placementGroups;
     this.volumes = volumes;
     this.levels = levels;
     this.sums =
-        lots.values().stream().map(Lot::sums).reduce(Segments.Sums.ZERO, Segments.Sums::plus);
+        placementGroups.values().stream()
+            .map(PlacementGroup::sums)
+            .reduce(Segments.Sums.ZERO, Segments.Sums::plus);
   }
 
   static Archive fromWire(Stored stored) {
     return new Archive(
-        stored.lots, stored.volumes, Objects.requireNonNullElse(stored.removed, Removed.NONE));
+        stored.placementGroups,
+        stored.volumes,
+        Objects.requireNonNullElse(stored.removed, Removed.NONE));
   }
 
   Stored toWire() {
-    return new Stored(lots, volumes, removed.equals(Removed.NONE) ? null : removed);
+    return new Stored(placementGroups, volumes, removed.equals(Removed.NONE) ? null : removed);
   }
 
   /** By their ids. */
-  public Map<Long, Lot> lots() {
-    return lots;
+  public Map<Long, PlacementGroup> placementGroups() {
+    return placementGroups;
   }
 
   /** In order of their numbers, which leave out those that were removed. */
@@ -108,7 +119,7 @@ public final class Archive {
 
   Archive withForgotten(List<ForgottenStubs> changed) {
     return new Archive(
-        lots,
+        placementGroups,
         volumes,
         new Removed(removed.stubs, removed.volumes, removed.lastId, changed),
         levels);
@@ -121,6 +132,11 @@ public final class Archive {
   /** The highest id that it has ever had, or -1. Some with lower ids may not be archived yet. */
   public long lastId() {
     return Math.max(removed.lastId, volumes.isEmpty() ? -1 : levels.getLast().getFirst().lastId());
+  }
+
+  /** The lowest number of any row, or the greatest long. */
+  long firstSeq() {
+    return volumes.isEmpty() ? Long.MAX_VALUE : levels.getLast().getFirst().firstSeq();
   }
 
   /** One more than the highest number of any row, or 0. */
@@ -147,28 +163,31 @@ public final class Archive {
     }
   }
 
-  Archive with(Lot lot) {
-    return new Archive(lots.plus(lot.id(), lot), volumes, removed, levels);
+  Archive with(PlacementGroup placementGroup) {
+    return new Archive(
+        placementGroups.plus(placementGroup.id(), placementGroup), volumes, removed, levels);
   }
 
-  Archive with(Volume volume, Map<Long, Lot> grown) {
+  Archive with(Volume volume, Map<Long, PlacementGroup> grown) {
     return new Archive(
-        lots.plusAll(grown), Stream.concat(volumes.stream(), Stream.of(volume)).toList(), removed);
+        placementGroups.plusAll(grown),
+        Stream.concat(volumes.stream(), Stream.of(volume)).toList(),
+        removed);
   }
 
   /** Notes stubs that were removed before they were archived. */
   Archive counting(Segments.Sums stubs) {
     Removed more =
         new Removed(removed.stubs.plus(stubs), removed.volumes, removed.lastId, removed.forgotten);
-    return new Archive(lots, volumes, more, levels);
+    return new Archive(placementGroups, volumes, more, levels);
   }
 
-  /** Without a volume, and its {@link SegmentList#shares} of the lots. */
-  Archive without(Volume volume, List<Lot> shares) {
-    TreePMap<Long, Lot> left = lots;
+  /** Without a volume, and its {@link SegmentList#shares} of the placement groups. */
+  Archive without(Volume volume, List<PlacementGroup> shares) {
+    TreePMap<Long, PlacementGroup> left = placementGroups;
     Segments.Sums stubs = removed.stubs;
-    for (Lot share : shares) {
-      Lot rest = Objects.requireNonNull(left.get(share.id())).minus(share);
+    for (PlacementGroup share : shares) {
+      PlacementGroup rest = Objects.requireNonNull(left.get(share.id())).minus(share);
       left = rest.sums().segments() == 0 ? left.minus(rest.id()) : left.plus(rest.id(), rest);
       stubs = stubs.plus(share.sums());
     }

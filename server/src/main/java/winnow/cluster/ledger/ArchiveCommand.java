@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.catalog.TableLifetime;
 
 /** How segments leave the ledger's state, and how they change holders afterwards. */
@@ -20,11 +19,16 @@ public sealed interface ArchiveCommand extends Command {
    * @param number the table's next. So a list with an earlier number that lost is known to be
    *     waste.
    * @param ids ascending
-   * @param lots for each segment, one that has its holders, or its own id to begin one
+   * @param placementGroups for each segment, one that has its holders, or its own id to begin one
    * @param keepers the nodes on which the list is durable: over F of the first segment's holders
    */
   record AddVolume(
-      long table, int number, List<Long> ids, List<Long> lots, long checksum, List<Integer> keepers)
+      long table,
+      int number,
+      List<Long> ids,
+      List<Long> placementGroups,
+      long checksum,
+      List<Integer> keepers)
       implements ArchiveCommand {
     @Override
     public LedgerState apply(LedgerState state) {
@@ -33,33 +37,34 @@ public sealed interface ArchiveCommand extends Command {
       HolderRules.require(number == archive.nextNumber(), "another volume came first");
       HolderRules.require(
           !ids.isEmpty()
-              && ids.size() == lots.size()
+              && ids.size() == placementGroups.size()
               && Comparators.isInStrictOrder(ids, Long::compare),
           "the volume is malformed");
       Segments kept = extents.unforgottenOf(table);
       List<Frozen> segments = new ArrayList<>();
-      Map<Long, Lot> grown = new HashMap<>();
+      Map<Long, PlacementGroup> grown = new HashMap<>();
       for (int i = 0; i < ids.size(); i++) {
         Frozen segment = kept.get(ids.get(i));
         HolderRules.require(segment != null, "a segment is gone");
         segments.add(requireNonNull(segment));
-        long id = lots.get(i);
-        Lot lot =
+        long id = placementGroups.get(i);
+        PlacementGroup placementGroup =
             id == segment.id()
-                ? new Lot(id, segment.holders(), Segments.Sums.ZERO, 0)
-                : grown.getOrDefault(id, archive.lots().get(id));
+                ? new PlacementGroup(id, segment.holders(), Segments.Sums.ZERO, 0)
+                : grown.getOrDefault(id, archive.placementGroups().get(id));
         HolderRules.require(
-            lot != null && lot.holders().equals(segment.holders()), "a segment has moved");
-        grown.put(id, requireNonNull(lot).plus(segment));
+            placementGroup != null && placementGroup.holders().equals(segment.holders()),
+            "a segment has moved");
+        grown.put(id, requireNonNull(placementGroup).plus(segment));
       }
       HolderRules.require(
-          SegmentList.of(segments, lots).checksum() == checksum,
+          SegmentList.of(segments, placementGroups).checksum() == checksum,
           "the list differs from the ledger's");
       HolderRules.require(
           segments.getFirst().holders().containsAll(keepers), "a keeper is not a holder");
       HolderRules.requireEnough(state, keepers);
       Bounds bounds = segments.stream().map(Bounds::of).reduce(Bounds::plus).orElseThrow();
-      Volume volume = new Volume(table, number, lots.getFirst(), bounds, checksum);
+      Volume volume = new Volume(table, number, placementGroups.getFirst(), bounds, checksum);
       return state.with(extents.archived(table, ids, archive.with(volume, grown)));
     }
   }
@@ -68,12 +73,13 @@ public sealed interface ArchiveCommand extends Command {
    * Removes stubs that are not archived, once all their keys are {@link TableLifetime#spent}.
    *
    * @param bound below which all their rows lie in the closed column
-   * @param deferred whether they only become {@link ForgottenStubs}, which 0.6.0 lacks
+   * @param deferred whether they only become {@link ForgottenStubs}, as in all entries since level
+   *     2
    */
   record RemoveStubs(long table, List<Long> ids, long bound, boolean deferred)
       implements ArchiveCommand {
     public RemoveStubs(long table, List<Long> ids, long bound) {
-      this(table, ids, bound, ClusterLevel.current() > ClusterLevel.FIRST);
+      this(table, ids, bound, true);
     }
 
     @Override
@@ -99,10 +105,10 @@ public sealed interface ArchiveCommand extends Command {
    *
    * @param shares its list's {@link SegmentList#shares}
    */
-  record RemoveVolume(Volume volume, List<Lot> shares, long bound, boolean deferred)
+  record RemoveVolume(Volume volume, List<PlacementGroup> shares, long bound, boolean deferred)
       implements ArchiveCommand {
-    public RemoveVolume(Volume volume, List<Lot> shares, long bound) {
-      this(volume, shares, bound, ClusterLevel.current() > ClusterLevel.FIRST);
+    public RemoveVolume(Volume volume, List<PlacementGroup> shares, long bound) {
+      this(volume, shares, bound, true);
     }
 
     @Override
@@ -150,16 +156,17 @@ public sealed interface ArchiveCommand extends Command {
         "a stub has keys that can come again");
   }
 
-  /** Changes a lot's holders, if they and its segments are as expected. */
-  record MoveLot(long table, long lot, long digest, List<Integer> from, List<Integer> to)
+  /** Changes a placement group's holders, if they and its segments are as expected. */
+  record MovePlacementGroup(
+      long table, long placementGroup, long digest, List<Integer> from, List<Integer> to)
       implements ArchiveCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      HolderRules.require(!to.isEmpty(), "a lot needs a holder");
-      Lot old = state.extents().archiveOf(table).lots().get(lot);
+      HolderRules.require(!to.isEmpty(), "a placement group needs a holder");
+      PlacementGroup old = state.extents().archiveOf(table).placementGroups().get(placementGroup);
       HolderRules.require(
           old != null && old.digest() == digest && old.holders().equals(from),
-          "lot " + lot + " has changed");
+          "placement group " + placementGroup + " has changed");
       return state.with(state.extents().moved(table, requireNonNull(old), to));
     }
   }

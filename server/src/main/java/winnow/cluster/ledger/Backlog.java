@@ -8,9 +8,11 @@ import java.util.function.Predicate;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.LoadSpans;
+import winnow.cluster.ledger.catalog.OldCatalog;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.cluster.ledger.catalog.TableLifetime;
-import winnow.cluster.ledger.old.OldCatalog;
 
 /** What has to wait for the last piece of a {@link Remainder} in {@link Order#backlog}. */
 public final class Backlog {

@@ -1,5 +1,7 @@
 package winnow.cluster.ledger;
 
+import winnow.cluster.ledger.catalog.TimeSpan;
+
 /** What some segments' ids, sequence numbers and winners' times lie within. */
 public record Bounds(long firstId, long lastId, long firstSeq, long endSeq, TimeSpan times) {
   static Bounds of(Frozen segment) {

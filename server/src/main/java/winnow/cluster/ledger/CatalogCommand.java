@@ -8,7 +8,8 @@ import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.old.OldCatalog;
+import winnow.cluster.ledger.catalog.OldCatalog;
+import winnow.cluster.ledger.catalog.Relations;
 
 /** Changes to tables and properties. */
 public sealed interface CatalogCommand extends Command
@@ -20,6 +21,7 @@ public sealed interface CatalogCommand extends Command
         CatalogCommand.Require,
         LifetimeCommand,
         ClosingCommand,
+        ColumnCommand,
         ObjectCommand,
         OldRelationCommand,
         StagingCommand {
@@ -27,6 +29,8 @@ public sealed interface CatalogCommand extends Command
   default boolean canForbidWrites() {
     return !(this instanceof StagingCommand.Publish
         || this instanceof AddColumn
+        || this instanceof ColumnCommand
+        || this instanceof RelationCommand.RetypeView
         || this instanceof Require
         || (this instanceof SetProperty set && TableSources.owns(set.name()))
         || this instanceof RelationCommand.PutView

@@ -10,20 +10,20 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.NameChanges;
-import winnow.cluster.ledger.old.OldCatalog;
-import winnow.cluster.ledger.old.OldCommit;
+import winnow.cluster.ledger.catalog.OldCatalog;
 
 /**
  * All of a transaction's changes to the catalog. It is an entry by itself, or part of the {@link
- * OrderCommand.Joint} that numbers the transaction's rows.
+ * OrderCommand.Atomic write} that numbers the transaction's rows.
  *
  * @param written the tables that have the transaction's rows, as it expects to leave them
  * @param basis null if a release up to 0.5.0 wrote it, and it is an {@link OldCommit}
  */
 public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Basis basis)
     implements Command {
-  public static final SqlState CONFLICT = new SqlState("40001");
 
   /**
    * One change.
@@ -40,26 +40,11 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
     this(steps, written, new Basis(List.of(), List.of()));
   }
 
-  public static WinnowException conflict(String what) {
-    return new WinnowException(
-        CONFLICT, "another connection changed the same table: " + what, "Try again.");
-  }
-
-  /** For a write whose statement found its table. The name may stand for another by now. */
-  public static WinnowException droppedMeanwhile() {
-    return conflict("it has been dropped");
-  }
-
   /** Insists that rows which were made for a table still fit what has its name. */
   public static void requireUnchanged(Catalog catalog, Table expected) {
     Table found = catalog.tables().get(expected.name());
-    int width = expected.fields().size();
-    if (found != expected
-        && (found == null
-            || found.id() != expected.id()
-            || found.fields().size() < width
-            || !found.fields().subList(0, width).equals(expected.fields()))) {
-      throw conflict("\"" + expected.name() + "\" is not as it was");
+    if (found != expected && (found == null || !found.takesRowsOf(expected))) {
+      throw Conflicts.conflict("\"" + expected.name() + "\" is not as it was");
     }
   }
 
@@ -73,6 +58,7 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
         case StagingCommand.Publish publish -> ids.add(publish.table());
         case CatalogCommand.DropTable drop -> ids.add(drop.table());
         case CatalogCommand.AddColumn add -> ids.add(add.table());
+        case ColumnCommand change -> ids.add(change.table());
         case RelationCommand.PutView put -> ids.add(put.view().id());
         case RelationCommand.RemoveView remove -> ids.add(remove.view());
         case RelationCommand.SetName rename -> ids.add(rename.relation());
@@ -96,7 +82,7 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
     LedgerState next = change(state);
     NameChanges names = names(state, next);
     if (names.needsNumber()) {
-      throw conflict("one of its names was used meanwhile");
+      throw Conflicts.conflict("one of its names was used meanwhile");
     }
     return closeRenamed(state.catalog(), next.with(names.unnumbered(state.order().numbered())));
   }
@@ -149,7 +135,7 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
         if (!rejected.state().equals(step.tolerated())) {
           // What the transaction dropped has been replaced, so the name that it freed is in use.
           boolean replaced = missedADrop && rejected.state().equals(SqlState.DUPLICATE_TABLE);
-          throw replaced ? conflict(rejected.getMessage()) : rejected;
+          throw replaced ? Conflicts.conflict(rejected.getMessage()) : rejected;
         }
         missedADrop |= rejected.state().equals(SqlState.UNDEFINED_TABLE);
       }
@@ -162,7 +148,8 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
   }
 
   private NameChanges names(LedgerState before, LedgerState after) {
-    return new NameChanges(before.catalog(), after.catalog(), relations(steps));
+    return new NameChanges(
+        before.catalog(), after.catalog(), relations(steps), before.releases().level());
   }
 
   private LedgerState replay(LedgerState state, long endSeq) {

@@ -6,9 +6,12 @@ import winnow.base.row.Kind;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
+import winnow.cluster.ledger.catalog.Conflicts;
+import winnow.cluster.ledger.catalog.OldCatalog;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.cluster.ledger.catalog.TableLifetime;
-import winnow.cluster.ledger.old.OldCatalog;
 
 /** Changes to a table's {@link ClosedPeriod}. */
 public sealed interface ClosingCommand extends CatalogCommand {
@@ -43,7 +46,7 @@ public sealed interface ClosingCommand extends CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       if (!after.equals(CatalogCommand.find(state, table).option(TableOption.CLOSE_AFTER))) {
-        throw CatalogCommit.conflict("it has another close_after");
+        throw Conflicts.conflict("it has another close_after");
       }
       return state;
     }

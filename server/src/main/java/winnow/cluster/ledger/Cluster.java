@@ -3,6 +3,7 @@ package winnow.cluster.ledger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
+import winnow.base.net.Addresses;
 
 /**
  * The members, and how many of them may be lost.
@@ -72,12 +73,18 @@ public record Cluster(
   }
 
   /**
-   * Whether a member is up, but nobody should wait for it: it is much slower than its peers, or is
-   * restarting.
+   * Whether a member is up, but nobody should wait for it: it is much slower than its peers, is
+   * restarting, or is busy with leading.
    */
   public boolean lags(int memberId) {
     Member member = members.get(memberId);
     return member != null && (member.lagging() != null || member.restarting()) && isUp(memberId);
+  }
+
+  /** Whether a member lags for another cause than that it leads. It should then not lead. */
+  public boolean isSlow(int memberId) {
+    Member member = members.get(memberId);
+    return member != null && (member.slowness() != null || member.restarting()) && isUp(memberId);
   }
 
   public boolean isRestarting(int memberId) {
@@ -101,7 +108,7 @@ public record Cluster(
    */
   public boolean mayLag(int memberId) {
     return active.stream()
-            .filter(other -> other.id() != memberId && other.up() && other.lagging() != null)
+            .filter(other -> other.id() != memberId && other.up() && other.slowness() != null)
             .count()
         < Math.max(tolerance(), active.size() / MEMBERS_PER_LAGGARD);
   }
@@ -132,13 +139,24 @@ public record Cluster(
     return members.values().stream().filter(Member::voter).map(Member::id).toList();
   }
 
-  public int wantedVoters() {
+  /** A large cluster has some more, which are spare. */
+  public int leastVoters() {
     return 2 * tolerance() + 1;
   }
 
   /** Whether enough active members vote for the ledger to outlive any F of them. */
   public boolean hasItsVoters() {
-    return active().stream().filter(Member::voter).count() >= wantedVoters();
+    return active().stream().filter(Member::voter).count() >= leastVoters();
+  }
+
+  /** How many active members have the same host in their address as this one, and at least 1. */
+  public int nodesOnMachineOf(int id) {
+    Member member = member(id);
+    String here = member == null ? "" : Addresses.host(member.place().link());
+    return (int)
+        Math.max(
+            1,
+            active().stream().filter(m -> Addresses.host(m.place().link()).equals(here)).count());
   }
 
   public Cluster with(Member member) {

@@ -17,6 +17,8 @@ public sealed interface Command
         ProjectionCommand,
         ReleaseCommand,
         ShardCommand,
+        SinkCommand,
+        StorageCommand,
         TimelineCommand,
         Command.Logged,
         Command.Provided,

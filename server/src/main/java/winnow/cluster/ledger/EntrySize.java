@@ -12,33 +12,33 @@ public final class EntrySize {
   /** The most that one {@link OrderCommand.Length} takes. */
   public static final int LENGTH_BYTES = 20;
 
-  /** For all lengths and joints of an entry. The rest is for its other fields. */
+  /** For all lengths and atomic writes of an entry. The rest is for its other fields. */
   public static final int NUMBERING_BYTES = MAX_BYTES - (1 << 10);
 
-  /** For all joints of an entry, so that it always has room for other writers' rows. */
-  public static final int JOINTS_BYTES = NUMBERING_BYTES - 1024 * LENGTH_BYTES;
+  /** For all atomic writes of an entry, so that it always has room for other writers' rows. */
+  public static final int ATOMIC_WRITES_BYTES = NUMBERING_BYTES - 1024 * LENGTH_BYTES;
 
   private EntrySize() {}
 
-  /** The most that a {@link OrderCommand.Joint} takes. */
-  public static long ofJoint(int lengths, @Nullable CatalogCommit changes) {
+  /** The most that a {@link OrderCommand.AtomicWrite} takes. */
+  public static long ofAtomicWrite(int lengths, @Nullable CatalogCommit changes) {
     return (lengths + 1L) * LENGTH_BYTES
         + (changes == null ? 0 : Codec.encode(Command.class, changes).length);
   }
 
-  public static long of(OrderCommand.Joint joint) {
-    Remainder remainder = joint.remainder();
-    return ofJoint(joint.lengths().size(), joint.changes())
+  public static long of(OrderCommand.AtomicWrite atomicWrite) {
+    Remainder remainder = atomicWrite.remainder();
+    return ofAtomicWrite(atomicWrite.lengths().size(), atomicWrite.changes())
         + (remainder == null ? 0 : Codec.encode(Remainder.class, remainder).length);
   }
 
   /** Refuses a transaction with rows in this many tables if no entry could number it. */
-  public static void requireJointFits(int tables, @Nullable CatalogCommit changes) {
-    long bytes = ofJoint(tables, changes);
-    if (bytes > JOINTS_BYTES) {
+  public static void requireAtomicWriteFits(int tables, @Nullable CatalogCommit changes) {
+    long bytes = ofAtomicWrite(tables, changes);
+    if (bytes > ATOMIC_WRITES_BYTES) {
       throw new WinnowException(
           SqlState.LIMIT_EXCEEDED,
-          "the transaction's changes take " + bytes + " bytes, and may take " + JOINTS_BYTES,
+          "the transaction's changes take " + bytes + " bytes, and may take " + ATOMIC_WRITES_BYTES,
           "Make them in several transactions.");
     }
   }

@@ -9,6 +9,7 @@ import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /** The life of an extent: opened, closed, frozen, and moved between holders. */
 public sealed interface ExtentCommand extends Command {

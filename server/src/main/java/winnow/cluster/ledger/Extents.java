@@ -2,6 +2,7 @@ package winnow.cluster.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -42,8 +43,8 @@ public record Extents(
     Extents rest = stored.rest().current();
     PMap<List<Integer>, HolderSet> sets = rest.sets;
     for (Archive archive : stored.archives().values()) {
-      for (Lot lot : archive.lots().values()) {
-        sets = plus(sets, lot.holders(), lot.sums());
+      for (PlacementGroup placementGroup : archive.placementGroups().values()) {
+        sets = plus(sets, placementGroup.holders(), placementGroup.sums());
       }
     }
     return new Extents(rest.unfrozen, rest.frozen, stored.archives(), sets);
@@ -93,6 +94,17 @@ public record Extents(
     return end;
   }
 
+  /** The lowest number in any extent or stub, or the greatest long if there is none. */
+  long firstSeq() {
+    return Streams.concat(
+            frozen.values().stream().mapToLong(Segments::firstSeq),
+            archives.values().stream().mapToLong(Archive::firstSeq),
+            unfrozen.values().stream()
+                .filter(log -> log.rows() > 0)
+                .mapToLong(log -> log.seqs().seqAt(0)))
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   /** Whether, if a table has such an extent at all, it is in the archive. */
   public boolean mayHaveArchived(long table, long extent) {
     return extent <= archiveOf(table).lastId()
@@ -130,12 +142,15 @@ public record Extents(
         sets);
   }
 
-  Extents moved(long table, Lot lot, List<Integer> holders) {
+  Extents moved(long table, PlacementGroup placementGroup, List<Integer> holders) {
     return new Extents(
         unfrozen,
         frozen,
-        archives.plus(table, archiveOf(table).with(lot.withHolders(holders))),
-        plus(plus(sets, lot.holders(), lot.sums().negated()), holders, lot.sums()));
+        archives.plus(table, archiveOf(table).with(placementGroup.withHolders(holders))),
+        plus(
+            plus(sets, placementGroup.holders(), placementGroup.sums().negated()),
+            holders,
+            placementGroup.sums()));
   }
 
   Extents withForgotten(long table, Stream<ForgottenStubs> all) {
@@ -158,11 +173,11 @@ public record Extents(
         left);
   }
 
-  Extents without(Volume volume, List<Lot> shares) {
+  Extents without(Volume volume, List<PlacementGroup> shares) {
     Archive archive = archiveOf(volume.table());
     PMap<List<Integer>, HolderSet> left = sets;
-    for (Lot share : shares) {
-      List<Integer> holders = requireNonNull(archive.lots().get(share.id())).holders();
+    for (PlacementGroup share : shares) {
+      List<Integer> holders = requireNonNull(archive.placementGroups().get(share.id())).holders();
       left = plus(left, holders, share.sums().negated());
     }
     return new Extents(
@@ -184,8 +199,8 @@ public record Extents(
     for (Frozen segment : frozenOf(table).values()) {
       left = plus(left, segment.holders(), Segments.Sums.of(segment).negated());
     }
-    for (Lot lot : archiveOf(table).lots().values()) {
-      left = plus(left, lot.holders(), lot.sums().negated());
+    for (PlacementGroup placementGroup : archiveOf(table).placementGroups().values()) {
+      left = plus(left, placementGroup.holders(), placementGroup.sums().negated());
     }
     Extents rest = new Extents(unfrozen, frozen.minus(table), archives.minus(table), left);
     for (Extent extent : unfrozen.values()) {

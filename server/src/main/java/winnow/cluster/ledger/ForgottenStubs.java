@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.OldRows;
 
 /**
@@ -15,7 +16,7 @@ import winnow.cluster.ledger.catalog.OldRows;
  * @param shares the volume's {@link SegmentList#shares}, if there is one
  */
 public record ForgottenStubs(
-    long since, List<Long> ids, @Nullable Volume volume, List<Lot> shares) {
+    long since, List<Long> ids, @Nullable Volume volume, List<PlacementGroup> shares) {
   /** The state without the stubs that a table has forgotten by this watermark. */
   public static LedgerState freedAt(LedgerState state, long table, long watermark) {
     List<ForgottenStubs> all = state.extents().archiveOf(table).forgotten();

@@ -1,6 +1,7 @@
 package winnow.cluster.ledger;
 
 import java.util.List;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /**
  * What the ledger keeps of an extent once it is a segment.

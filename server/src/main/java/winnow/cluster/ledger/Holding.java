@@ -6,9 +6,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What each holder of an extent must have, whichever its form, or each holder of a lot.
+ * What each holder of an extent must have, whichever its form, or each holder of a placement group.
  *
- * @param checksum the segment's, a lot's digest, or 0 for a log
+ * @param checksum the segment's, a placement group's digest, or 0 for a log
  */
 public record Holding(
     long table, long extent, Form form, int rows, long checksum, List<Integer> holders) {
@@ -16,7 +16,7 @@ public record Holding(
     OPEN_LOG,
     CLOSED_LOG,
     SEGMENT,
-    LOT
+    PLACEMENT_GROUP
   }
 
   /** Null if the ledger has forgotten or archived the extent, or has yet to open it. */
@@ -38,25 +38,29 @@ public record Holding(
     state
         .extents()
         .archives()
-        .forEach((table, all) -> all.lots().values().forEach(lot -> action.accept(of(table, lot))));
+        .forEach(
+            (table, all) ->
+                all.placementGroups()
+                    .values()
+                    .forEach(placementGroup -> action.accept(of(table, placementGroup))));
   }
 
   public boolean isSegment() {
     return form == Form.SEGMENT;
   }
 
-  /** Whether it is a segment or a lot of them. */
+  /** Whether it is a segment or a placement group. */
   public boolean isFrozen() {
-    return form == Form.SEGMENT || form == Form.LOT;
+    return form == Form.SEGMENT || form == Form.PLACEMENT_GROUP;
   }
 
-  /** The same extent or lot in another state, or null. */
+  /** The same extent or placement group in another state, or null. */
   public @Nullable Holding in(LedgerState state) {
-    if (form != Form.LOT) {
+    if (form != Form.PLACEMENT_GROUP) {
       return find(state, table, extent);
     }
-    Lot lot = state.extents().archiveOf(table).lots().get(extent);
-    return lot == null ? null : of(table, lot);
+    PlacementGroup placementGroup = state.extents().archiveOf(table).placementGroups().get(extent);
+    return placementGroup == null ? null : of(table, placementGroup);
   }
 
   /** Whether it or its table is gone from a later state, so that nobody needs a copy any more. */
@@ -65,18 +69,19 @@ public record Holding(
     boolean removed =
         isFrozen()
             && archive.removed().segments() > 0
-            && (form == Form.LOT
+            && (form == Form.PLACEMENT_GROUP
                 ? extent <= archive.lastId() && find(state, table, extent) == null
                 : extent <= state.index())
             && !archive.spans(extent);
     return in(state) == null
-        && (removed || (state.catalog().table(table) == null && archive.lots().isEmpty()));
+        && (removed
+            || (state.catalog().table(table) == null && archive.placementGroups().isEmpty()));
   }
 
   /** The command that hands this to other holders, unless it has changed meanwhile. */
   public Command moveTo(List<Integer> others) {
-    return form == Form.LOT
-        ? new ArchiveCommand.MoveLot(table, extent, checksum, holders, others)
+    return form == Form.PLACEMENT_GROUP
+        ? new ArchiveCommand.MovePlacementGroup(table, extent, checksum, holders, others)
         : new ExtentCommand.Move(table, extent, isSegment(), holders, others);
   }
 
@@ -85,14 +90,14 @@ public record Holding(
     return new Holding(log.table(), log.id(), form, log.storedRows(), 0, log.holders());
   }
 
-  public static Holding of(long table, Lot lot) {
+  public static Holding of(long table, PlacementGroup placementGroup) {
     return new Holding(
         table,
-        lot.id(),
-        Form.LOT,
-        Ints.saturatedCast(lot.sums().rows()),
-        lot.digest(),
-        lot.holders());
+        placementGroup.id(),
+        Form.PLACEMENT_GROUP,
+        Ints.saturatedCast(placementGroup.sums().rows()),
+        placementGroup.digest(),
+        placementGroup.holders());
   }
 
   public static Holding of(long table, Frozen segment) {

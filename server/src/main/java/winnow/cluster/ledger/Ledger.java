@@ -30,6 +30,12 @@ public interface Ledger {
    */
   CompletableFuture<Long> propose(Command command);
 
+  /**
+   * Tells the leader that a client's rate depends on the next commits. For a moment it then sends
+   * each entry to all voters at once, and the quickest decide. That takes more processor time.
+   */
+  default void expedite() {}
+
   /** The newest state this node has applied. It never goes back while the process lives. */
   default LedgerState state() {
     return replica().state();

@@ -3,8 +3,11 @@ package winnow.cluster.ledger;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * Everything the cluster has agreed on, as of one ledger entry. Immutable, so any thread may keep
@@ -12,7 +15,8 @@ import org.pcollections.TreePMap;
  *
  * @param index of that entry, unless it was {@link #following quiet}: then of the last that was not
  * @param learnt by their ids
- * @param viewSlices by their ids, for the materialized views that have more than one
+ * @param viewSlices by their ids, for the materialized views and indexes that have more than one
+ * @param sinks by their ids
  */
 public record LedgerState(
     long index,
@@ -25,7 +29,9 @@ public record LedgerState(
     Timeline timeline,
     Releases releases,
     TreePMap<Long, LearntProjection> learnt,
-    TreePMap<Long, Integer> viewSlices) {
+    TreePMap<Long, Integer> viewSlices,
+    @Nullable Storage storage,
+    TreePMap<Long, StoredSink> sinks) {
   public static final LedgerState EMPTY =
       new LedgerState(
           -1,
@@ -38,22 +44,13 @@ public record LedgerState(
           Timeline.EMPTY,
           Releases.NONE,
           TreePMap.empty(),
+          TreePMap.empty(),
+          null,
           TreePMap.empty());
 
   /** The state after an entry that changes nothing, such as a rejected command. */
   public LedgerState at(long entry) {
-    return new LedgerState(
-        entry,
-        cluster,
-        catalog,
-        extents,
-        order,
-        keyMap,
-        barriers,
-        timeline,
-        releases,
-        learnt,
-        viewSlices);
+    return edited(draft -> draft.index = entry);
   }
 
   /**
@@ -88,38 +85,18 @@ public record LedgerState(
   }
 
   public LedgerState with(Cluster changed) {
-    return new LedgerState(
-        index,
-        changed,
-        catalog,
-        extents,
-        order,
-        keyMap,
-        barriers,
-        timeline,
-        releases,
-        learnt,
-        viewSlices);
+    return edited(draft -> draft.cluster = changed);
   }
 
-  /** What was learnt of a table goes with it. */
+  /** What was learnt of a table goes with it, and so does the bound of its cold rows. */
   public LedgerState with(Catalog changed) {
-    LedgerState next =
-        new LedgerState(
-            index,
-            cluster,
-            changed,
-            extents,
-            order,
-            keyMap,
-            barriers,
-            timeline,
-            releases,
-            learnt,
-            viewSlices);
-    return changed.byId() == catalog.byId()
-        ? next
-        : next.withLearntOf(table -> changed.table(table) != null);
+    LedgerState next = edited(draft -> draft.catalog = changed);
+    if (changed.byId() == catalog.byId()) {
+      return next;
+    }
+    LongPredicate remains = table -> changed.table(table) != null;
+    return next.withLearntOf(remains)
+        .withStorage(storage == null ? null : storage.withColdOf(remains));
   }
 
   /** With only what was learnt of some tables. */
@@ -132,113 +109,93 @@ public record LedgerState(
   }
 
   public LedgerState with(Extents changed) {
-    return new LedgerState(
-        index,
-        cluster,
-        catalog,
-        changed,
-        order,
-        keyMap,
-        barriers,
-        timeline,
-        releases,
-        learnt,
-        viewSlices);
+    return edited(draft -> draft.extents = changed);
   }
 
   public LedgerState with(Order changed) {
-    return new LedgerState(
-        index,
-        cluster,
-        catalog,
-        extents,
-        changed,
-        keyMap,
-        barriers,
-        timeline,
-        releases,
-        learnt,
-        viewSlices);
+    return edited(draft -> draft.order = changed);
   }
 
   public LedgerState with(KeyMap changed) {
-    return new LedgerState(
-        index,
-        cluster,
-        catalog,
-        extents,
-        order,
-        changed,
-        barriers,
-        timeline,
-        releases,
-        learnt,
-        viewSlices);
+    return edited(draft -> draft.keyMap = changed);
   }
 
   public LedgerState with(Barriers changed) {
-    return new LedgerState(
-        index,
-        cluster,
-        catalog,
-        extents,
-        order,
-        keyMap,
-        changed,
-        timeline,
-        releases,
-        learnt,
-        viewSlices);
+    return edited(draft -> draft.barriers = changed);
   }
 
   public LedgerState with(Timeline changed) {
-    return new LedgerState(
-        index,
-        cluster,
-        catalog,
-        extents,
-        order,
-        keyMap,
-        barriers,
-        changed,
-        releases,
-        learnt,
-        viewSlices);
+    return edited(draft -> draft.timeline = changed);
   }
 
   public LedgerState with(Releases changed) {
-    return new LedgerState(
-        index,
-        cluster,
-        catalog,
-        extents,
-        order,
-        keyMap,
-        barriers,
-        timeline,
-        changed,
-        learnt,
-        viewSlices);
+    return edited(draft -> draft.releases = changed);
   }
 
   LedgerState withLearnt(TreePMap<Long, LearntProjection> changed) {
-    return new LedgerState(
-        index,
-        cluster,
-        catalog,
-        extents,
-        order,
-        keyMap,
-        barriers,
-        timeline,
-        releases,
-        changed,
-        viewSlices);
+    return edited(draft -> draft.learnt = changed);
   }
 
   LedgerState withViewSlices(TreePMap<Long, Integer> changed) {
+    return edited(draft -> draft.viewSlices = changed);
+  }
+
+  LedgerState withStorage(@Nullable Storage changed) {
+    return edited(draft -> draft.storage = changed);
+  }
+
+  LedgerState withSinks(TreePMap<Long, StoredSink> changed) {
+    return edited(draft -> draft.sinks = changed);
+  }
+
+  private LedgerState edited(Consumer<Draft> edit) {
+    Draft draft = new Draft(this);
+    edit.accept(draft);
     return new LedgerState(
-        index, cluster, catalog, extents, order, keyMap, barriers, timeline, releases, learnt,
-        changed);
+        draft.index,
+        draft.cluster,
+        draft.catalog,
+        draft.extents,
+        draft.order,
+        draft.keyMap,
+        draft.barriers,
+        draft.timeline,
+        draft.releases,
+        draft.learnt,
+        draft.viewSlices,
+        draft.storage,
+        draft.sinks);
+  }
+
+  private static final class Draft {
+    long index;
+    Cluster cluster;
+    Catalog catalog;
+    Extents extents;
+    Order order;
+    KeyMap keyMap;
+    Barriers barriers;
+    Timeline timeline;
+    Releases releases;
+    TreePMap<Long, LearntProjection> learnt;
+    TreePMap<Long, Integer> viewSlices;
+    @Nullable Storage storage;
+    TreePMap<Long, StoredSink> sinks;
+
+    Draft(LedgerState state) {
+      index = state.index;
+      cluster = state.cluster;
+      catalog = state.catalog;
+      extents = state.extents;
+      order = state.order;
+      keyMap = state.keyMap;
+      barriers = state.barriers;
+      timeline = state.timeline;
+      releases = state.releases;
+      learnt = state.learnt;
+      viewSlices = state.viewSlices;
+      storage = state.storage;
+      sinks = state.sinks;
+    }
   }
 }

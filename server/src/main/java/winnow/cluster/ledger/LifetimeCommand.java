@@ -5,15 +5,18 @@ import java.util.stream.Stream;
 import winnow.base.row.SqlState;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
+import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.cluster.ledger.catalog.OldCatalog;
 import winnow.cluster.ledger.catalog.TableLifetime;
-import winnow.cluster.ledger.old.OldCatalog;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /** Changes to a {@link TableLifetime}. */
 public sealed interface LifetimeCommand extends CatalogCommand {
 
   /** Raises the floor to a past watermark. Only a {@link CatalogCommit} gives it its number. */
-  record Expire(long table, long seq, RowFloor.Expired below) implements LifetimeCommand {
+  record Expire(long table, long seq, ExpiryBound.Expired below) implements LifetimeCommand {
     @Override
     public boolean canForbidWrites() {
       return false;
@@ -52,7 +55,7 @@ public sealed interface LifetimeCommand extends CatalogCommand {
 
     @Override
     public LedgerState apply(LedgerState state) {
-      RowFloor floor = lifetimeOf(state, table).floor();
+      ExpiryBound floor = lifetimeOf(state, table).floor();
       if (seq <= floor.freed()) {
         return state;
       }
@@ -67,7 +70,7 @@ public sealed interface LifetimeCommand extends CatalogCommand {
     /** What it makes of the table's lifetime. Rows that are not frozen may have any times. */
     public TableLifetime outcome(LedgerState state) {
       TableLifetime old = lifetimeOf(state, table);
-      RowFloor floor = old.floor();
+      ExpiryBound floor = old.floor();
       Stream<TimeSpan> newer =
           state.extents().frozenOf(table).overlapping(floor.freed(), seq).stream()
               .map(Frozen::times);
@@ -106,7 +109,7 @@ public sealed interface LifetimeCommand extends CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       if (!retention.equals(CatalogCommand.find(state, table).option(TableOption.RETENTION))) {
-        throw CatalogCommit.conflict("it has another retention");
+        throw Conflicts.conflict("it has another retention");
       }
       return state;
     }
@@ -125,6 +128,15 @@ public sealed interface LifetimeCommand extends CatalogCommand {
       }
       return next;
     }
+  }
+
+  /** The state as if no backup had had any table. */
+  static LedgerState withoutBackups(LedgerState state) {
+    LedgerState next = state;
+    for (var table : state.catalog().objects().lifetimes().entrySet()) {
+      next = with(next, table.getKey(), table.getValue().restored());
+    }
+    return next;
   }
 
   private static TableLifetime lifetimeOf(LedgerState state, long table) {

@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.WinnowException;
@@ -17,9 +18,13 @@ public final class LoadPause {
 
   /** Blocks until the ledger has the request. */
   public static void ask(Ledger ledger) {
-    if (!isAsked(ledger.state())) {
-      WinnowException.await(ledger.propose(request("")));
-    }
+    WinnowException.await(propose(ledger));
+  }
+
+  public static CompletableFuture<?> propose(Ledger ledger) {
+    return isAsked(ledger.state())
+        ? CompletableFuture.completedFuture(true)
+        : ledger.propose(request(""));
   }
 
   /**

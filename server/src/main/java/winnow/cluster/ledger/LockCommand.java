@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * Taking and releasing advisory locks. One that is held is the catalog property {@code lock/KEY},

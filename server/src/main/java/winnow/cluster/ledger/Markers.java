@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.stream.Stream;
 import winnow.base.row.Table;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /** The rows by which changes of names take their numbers. They count as no winners. */
 public final class Markers {
@@ -21,7 +22,7 @@ public final class Markers {
     }
     Table table = before.table(drop.table());
     return table != null
-        && StagingCommand.isStaged(table)
+        && Catalog.isStaged(table)
         && !CatalogCommit.relations(steps.subList(0, steps.size() - 1)).contains(table.id());
   }
 

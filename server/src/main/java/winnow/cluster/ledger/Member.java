@@ -69,7 +69,9 @@ public record Member(
     /** It pauses, or is short of processor time. */
     PROCESSOR,
     DISK,
-    NETWORK;
+    NETWORK,
+    /** Nothing is wrong with it, but leading a large cluster keeps it busy. */
+    LEADING;
 
     public String word() {
       return name().toLowerCase(Locale.ROOT);
@@ -83,6 +85,11 @@ public record Member(
     ROWS,
     KEYS,
     ANYTHING
+  }
+
+  /** What is wrong with its machine, if it lags for another cause than that it leads. */
+  public @Nullable LagCause slowness() {
+    return lagging == LagCause.LEADING ? null : lagging;
   }
 
   Member at(Place changed) {

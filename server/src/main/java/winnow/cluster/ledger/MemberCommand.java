@@ -25,7 +25,8 @@ public sealed interface MemberCommand extends Command {
         return state;
       }
       Member founder = new Member(1, identity, place, Member.Phase.ACTIVE, true, true, true);
-      LedgerState begun = level < OldRows.LEVEL ? state : OldRows.allBelow(0).notedIn(state);
+      LedgerState begun =
+          level < OldRows.LEVEL ? state : OldRowsEvidence.noted(OldRows.allBelow(0), state);
       return begun
           .with(
               new Cluster(clusterId, hashSeed, tolerance, TreePMap.empty(), Seats.NONE)
@@ -94,6 +95,16 @@ public sealed interface MemberCommand extends Command {
     public LedgerState apply(LedgerState state) {
       return put(state, find(state, member).withUp(up));
     }
+
+    /**
+     * The entries that make this change. A member that comes back is behind, and may still be
+     * starting, so it is restarting until it says that it has caught up. The leader is not behind.
+     */
+    public List<MemberCommand> entries(Cluster cluster, int leader) {
+      return up && member != leader && !cluster.isRestarting(member) && cluster.mayGoRound(member)
+          ? List.of(new SetRestarting(member, true), this)
+          : List.of(this);
+    }
   }
 
   record SetWritable(int member, boolean writable) implements MemberCommand {
@@ -135,7 +146,7 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
-  /** Marks a member that is about to stop, or takes the mark away once it has caught up again. */
+  /** Marks a member that is about to stop or is just back, until it has caught up again. */
   record SetRestarting(int member, boolean restarting) implements MemberCommand {
     @Override
     public LedgerState apply(LedgerState state) {

@@ -9,40 +9,40 @@ import java.util.Set;
 import org.pcollections.PVector;
 import org.pcollections.TreePVector;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.OrderCommand.Joint;
+import winnow.cluster.ledger.OrderCommand.AtomicWrite;
 import winnow.cluster.ledger.OrderCommand.Length;
 import winnow.cluster.ledger.OrderCommand.Numbering;
 import winnow.cluster.ledger.OrderCommand.Progress;
 
 /**
  * Numbers the rows of one entry. An extent that it names twice gets only its first length, unless
- * both are of one joint.
+ * both are of one atomic write.
  */
 final class NextRound {
   private final List<Round.Slice> slices = new ArrayList<>();
   private final Set<Long> served = new HashSet<>();
   private LedgerState state;
   private long seq;
-  private boolean joint;
+  private boolean atomicWrite;
 
   NextRound(LedgerState state) {
     this.state = state;
     this.seq = state.order().numbered();
   }
 
-  /** Whether the round has rows of a {@link Joint}. */
-  boolean isJoint() {
-    return joint;
+  /** Whether the round has rows of a {@link AtomicWrite}. */
+  boolean isAtomicWrite() {
+    return atomicWrite;
   }
 
   /** Whether a number among these rows could fall inside a statement or a transaction. */
   boolean isDivisible() {
-    return joint || seq - state.order().numbered() > slices.size();
+    return atomicWrite || seq - state.order().numbered() > slices.size();
   }
 
   void add(Numbering numbering) {
-    // A joint that closes a period is a fence to all that follows it.
-    for (Joint whole : numbering.joints()) {
+    // An atomic write that closes a period is a fence to all that follows it.
+    for (AtomicWrite whole : numbering.atomicWrites()) {
       if (numbering.vettedAt() >= state.barriers().fence()) {
         add(whole);
       }
@@ -75,7 +75,7 @@ final class NextRound {
     return requireNonNull(state.extents().unfrozen().get(length.extent()));
   }
 
-  void add(Joint whole) {
+  void add(AtomicWrite whole) {
     if (whole.isSettled(state) || !whole.lengths().stream().allMatch(this::isFree)) {
       return;
     }
@@ -99,7 +99,7 @@ final class NextRound {
         state = state.with(state.order().with(whole.id(), remainder));
         state = Backlog.begun(state, remainder, firstSeq);
       }
-      joint = true;
+      atomicWrite = true;
     } catch (WinnowException conflict) {
       // The writer finds the same conflict in this state, and tells the client.
       state = before;
@@ -109,22 +109,22 @@ final class NextRound {
   }
 
   private void add(Progress progress) {
-    Remainder left = state.order().backlog().get(progress.joint());
+    Remainder left = state.order().backlog().get(progress.atomicWrite());
     if (left == null) {
       return;
     }
     if (left.tables().stream().anyMatch(table -> state.catalog().table(table) == null)) {
-      abandon(progress.joint(), left);
+      abandon(progress.atomicWrite(), left);
       return;
     }
     for (long wanted = left.rows() - progress.rowsLeft(); wanted > 0; ) {
       Remainder.Piece piece = left.first(wanted);
       piece.lengths().forEach(this::number);
-      joint |= piece.lengths().size() > 1;
+      atomicWrite |= piece.lengths().size() > 1;
       wanted -= piece.rows();
       left = left.after(piece);
     }
-    state = state.with(state.order().with(progress.joint(), left));
+    state = state.with(state.order().with(progress.atomicWrite(), left));
     if (left.isEmpty()) {
       state = Backlog.ended(state, left, seq);
     }

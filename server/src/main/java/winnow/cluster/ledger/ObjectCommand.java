@@ -1,7 +1,8 @@
 package winnow.cluster.ledger;
 
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.OldCatalog;
 import winnow.cluster.ledger.catalog.Revision;
-import winnow.cluster.ledger.old.OldCatalog;
 
 /** A change to the catalog alone. It refers to tables and objects by their ids. */
 public sealed interface ObjectCommand extends CatalogCommand

@@ -3,7 +3,7 @@ package winnow.cluster.ledger;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.old.OldView;
+import winnow.cluster.ledger.catalog.OldView;
 
 /** Steps that only releases up to 0.5.0 wrote. {@link OldCommit} takes them. */
 public sealed interface OldRelationCommand extends CatalogCommand {

@@ -15,7 +15,8 @@ import org.pcollections.TreePMap;
  * @param doubted by table id, the first sequence number whose committed verdict was outvoted; reads
  *     of that table above it are refused
  * @param tail the rows from the last round to {@code numbered}, which will be the next round
- * @param backlog rows that are committed and not yet numbered, by {@link OrderCommand.Joint#id}
+ * @param backlog rows that are committed and not yet numbered, by {@link
+ *     OrderCommand.AtomicWrite#id}
  */
 public record Order(
     long numbered,

@@ -11,8 +11,10 @@ public sealed interface OrderCommand extends Command {
   /** An extent is durable on all its holders up to this many rows. */
   record Length(long extent, int rows) {}
 
-  /** Numbers the {@link Remainder} of a {@link Joint#id} until at most so many rows are left. */
-  record Progress(long joint, long rowsLeft) {}
+  /**
+   * Numbers the {@link Remainder} of a {@link AtomicWrite#id} until at most so many rows are left.
+   */
+  record Progress(long atomicWrite, long rowsLeft) {}
 
   /**
    * Whole transactions of one writer: all these lengths are numbered and the changes made, or none.
@@ -20,9 +22,9 @@ public sealed interface OrderCommand extends Command {
    * @param lengths never none. They are numbered in this order, and those of one extent rise.
    * @param remainder further rows, which are committed along with these and numbered later
    */
-  record Joint(
+  record AtomicWrite(
       List<Length> lengths, @Nullable CatalogCommit changes, @Nullable Remainder remainder) {
-    public Joint(List<Length> lengths, @Nullable CatalogCommit changes) {
+    public AtomicWrite(List<Length> lengths, @Nullable CatalogCommit changes) {
       this(lengths, changes, null);
     }
 
@@ -58,15 +60,15 @@ public sealed interface OrderCommand extends Command {
    * @param backlog rows that are committed already, and so need no check
    */
   record Numbering(
-      List<Length> lengths, List<Joint> joints, long vettedAt, List<Progress> backlog) {
+      List<Length> lengths, List<AtomicWrite> atomicWrites, long vettedAt, List<Progress> backlog) {
     public static final Numbering NONE = new Numbering(List.of(), List.of(), Long.MAX_VALUE);
 
-    public Numbering(List<Length> lengths, List<Joint> joints, long vettedAt) {
-      this(lengths, joints, vettedAt, List.of());
+    public Numbering(List<Length> lengths, List<AtomicWrite> atomicWrites, long vettedAt) {
+      this(lengths, atomicWrites, vettedAt, List.of());
     }
 
     public boolean isEmpty() {
-      return lengths.isEmpty() && joints.isEmpty() && backlog.isEmpty();
+      return lengths.isEmpty() && atomicWrites.isEmpty() && backlog.isEmpty();
     }
 
     /** The round that these rows would make, if they were the next entry. It must number some. */
@@ -155,7 +157,8 @@ public sealed interface OrderCommand extends Command {
       long firstSeq = state.order().numbered();
       long endSeq = next.order().numbered();
       Stamp stamp =
-          new Stamp(wallMillis, wallMillis, firstSeq, endSeq, next.watermark(), round.isJoint());
+          new Stamp(
+              wallMillis, wallMillis, firstSeq, endSeq, next.watermark(), round.isAtomicWrite());
       return next.with(next.timeline().note(stamp, false));
     }
   }

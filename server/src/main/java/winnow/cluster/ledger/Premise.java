@@ -16,14 +16,19 @@ import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.CatalogObject;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.Grant;
 import winnow.cluster.ledger.catalog.ObjectSet;
+import winnow.cluster.ledger.catalog.OldField;
+import winnow.cluster.ledger.catalog.OldTableMarks;
+import winnow.cluster.ledger.catalog.OldView;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.cluster.ledger.catalog.Revision;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.StoredRole;
-import winnow.cluster.ledger.old.OldTableMarks;
-import winnow.cluster.ledger.old.OldView;
+import winnow.cluster.ledger.catalog.View;
 
 /**
  * Something that was read in the catalog, and must still be so when a change that follows from it
@@ -31,19 +36,19 @@ import winnow.cluster.ledger.old.OldView;
  */
 public sealed interface Premise {
   /** Logged digests are of these very bytes. */
-  Envelope<Field> FIELD_BYTES = new Envelope<>("field", 1, Field.class);
+  Envelope<OldField> FIELD_BYTES = new Envelope<>("field", 1, OldField.class);
 
   boolean holds(Catalog catalog);
 
   /** What it is about, for an error message. */
   String subject();
 
-  /** Throws {@link CatalogCommit#CONFLICT} unless all hold. */
+  /** Throws {@link Conflicts#CONFLICT} unless all hold. */
   static void require(Collection<Premise> premises, Catalog catalog) {
     for (Premise premise : premises) {
       if (!premise.holds(catalog)) {
         throw new WinnowException(
-            CatalogCommit.CONFLICT,
+            Conflicts.CONFLICT,
             "another connection changed " + premise.subject() + " meanwhile",
             "Try again.");
       }
@@ -280,7 +285,7 @@ public sealed interface Premise {
 
   private static String digest(List<Field> fields) {
     Hasher hasher = Hashing.sha256().newHasher();
-    fields.forEach(field -> hasher.putBytes(FIELD_BYTES.content(field)));
+    fields.forEach(field -> hasher.putBytes(FIELD_BYTES.content(OldField.of(field))));
     return finish(hasher);
   }
 

@@ -1,7 +1,9 @@
 package winnow.cluster.ledger;
 
 import java.util.List;
+import java.util.Set;
 import org.pcollections.TreePMap;
+import winnow.cluster.ledger.catalog.Indexes;
 
 /**
  * Changes to what the cluster has decided about projections. One that comes late or twice can cost
@@ -32,16 +34,17 @@ public sealed interface ProjectionCommand extends Command {
     }
   }
 
-  /** Gives a materialized view more slices. What was noted of dropped views goes. */
+  /** Gives a materialized view or an index more slices. What was noted of dropped ones goes. */
   record SliceView(long view, int slices) implements ProjectionCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       TreePMap<Long, Integer> all =
           state.viewSlices().plus(view, Math.max(slices, state.viewSlices().getOrDefault(view, 1)));
+      Set<Long> indexes = Indexes.ids(state.catalog());
       return state.withViewSlices(
           all.minusAll(
               all.keySet().stream()
-                  .filter(id -> state.catalog().views().get(id) == null)
+                  .filter(id -> state.catalog().views().get(id) == null && !indexes.contains(id))
                   .toList()));
     }
   }

@@ -3,8 +3,8 @@ package winnow.cluster.ledger;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.OldCatalog;
 import winnow.cluster.ledger.catalog.OldRows;
-import winnow.cluster.ledger.old.OldCatalog;
 
 /** The steps of an upgrade. */
 public sealed interface ReleaseCommand extends Command {
@@ -52,8 +52,9 @@ public sealed interface ReleaseCommand extends Command {
       for (Remainder showing : state.order().backlog().values()) {
         raised = Backlog.begun(raised, showing, numbered - 1);
       }
-      return OldRows.inferred(state, numbered)
-          .notedIn(raised.with(TableSources.allInDoubt(OldCatalog.converted(raised.catalog()))));
+      return OldRowsEvidence.noted(
+          OldRowsEvidence.inferred(state, numbered),
+          raised.with(TableSources.allInDoubt(OldCatalog.converted(raised.catalog()))));
     }
   }
 }

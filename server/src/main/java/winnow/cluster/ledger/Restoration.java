@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * What the ledger knows of restores: the one under way, and the gaps that earlier ones left in the
@@ -124,7 +125,7 @@ public final class Restoration {
    * watermark there.
    */
   public static Map<String, String> ofEndWithinRound(Stamp last) {
-    return last.joint() && last.watermark() < last.endSeq()
+    return last.atomicWrite() && last.watermark() < last.endSeq()
         ? Map.of(LOWERED + last.endSeq(), Long.toString(last.firstSeq()))
         : Map.of();
   }

@@ -6,8 +6,9 @@ import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.CatalogItem;
-import winnow.cluster.ledger.old.OldCatalog;
+import winnow.cluster.ledger.catalog.OldCatalog;
 
 /**
  * Fills an empty cluster from a backup. Extents are placed above the watermark in any order, with

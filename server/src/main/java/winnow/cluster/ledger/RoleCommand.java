@@ -3,8 +3,11 @@ package winnow.cluster.ledger;
 import java.util.List;
 import java.util.Set;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.Grant;
 import winnow.cluster.ledger.catalog.GrantSet;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.cluster.ledger.catalog.Revision;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.StoredRole;
@@ -85,7 +88,7 @@ public sealed interface RoleCommand extends ObjectCommand {
     StoredRole role = catalog.roles().get(id);
     if (role == null) {
       throw new WinnowException(
-          CatalogCommit.CONFLICT, "another connection dropped the role meanwhile", "Try again.");
+          Conflicts.CONFLICT, "another connection dropped the role meanwhile", "Try again.");
     }
     return role;
   }

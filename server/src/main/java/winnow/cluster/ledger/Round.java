@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -30,6 +31,17 @@ public record Round(long number, long firstSeq, long endSeq, List<Slice> slices,
 
   public int rows() {
     return Math.toIntExact(endSeq - firstSeq);
+  }
+
+  /** The same round if it ended at this number, which must lie past its first. */
+  public Round upTo(long end) {
+    List<Slice> kept = new ArrayList<>();
+    for (Slice slice : slices) {
+      if (slice.firstSeq < end) {
+        kept.add(slice.upTo(slice.from + (int) Math.min(slice.rows(), end - slice.firstSeq)));
+      }
+    }
+    return new Round(number, firstSeq, Math.min(end, endSeq), List.copyOf(kept), keyMap);
   }
 
   /** For one that was made ahead of the ledger: whether that has just covered these very rows. */

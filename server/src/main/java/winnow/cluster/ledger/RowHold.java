@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * The latest word of a running backup that it still reads at a watermark. Each one starts anew the

@@ -7,24 +7,26 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /**
- * The content of a volume: what the ledger once kept of some segments, with their lots in place of
- * their holders. Immutable, and searched as it is stored.
+ * The content of a volume: what the ledger once kept of some segments, with their placement groups
+ * in place of their holders. Immutable, and searched as it is stored.
  *
- * @param words for each segment, in order of their ids: id, lot, checksum, rows and losers, first
- *     and end sequence number, and the gap and column, least and greatest of its times
+ * @param words for each segment, in order of their ids: id, placement group, checksum, rows and
+ *     losers, first and end sequence number, and the gap and column, least and greatest of its
+ *     times
  */
 public record SegmentList(long[] words) {
   private static final int WIDTH = 9;
 
-  public static SegmentList of(List<Frozen> segments, List<Long> lots) {
+  public static SegmentList of(List<Frozen> segments, List<Long> placementGroups) {
     long[] words = new long[WIDTH * segments.size()];
     for (int i = 0; i < segments.size(); i++) {
       Frozen one = segments.get(i);
       long[] entry = {
         one.id(),
-        lots.get(i),
+        placementGroups.get(i),
         one.checksum(),
         (long) one.rows() << Integer.SIZE | one.losers(),
         one.firstSeq(),
@@ -46,7 +48,7 @@ public record SegmentList(long[] words) {
     return words[WIDTH * at];
   }
 
-  public long lot(int at) {
+  public long placementGroup(int at) {
     return words[WIDTH * at + 1];
   }
 
@@ -54,12 +56,12 @@ public record SegmentList(long[] words) {
     return words[WIDTH * at + 2];
   }
 
-  /** The segment, with the holders that its lot has in this archive. */
+  /** The segment, with the holders that its placement group has in this archive. */
   public Frozen segment(int at, Archive archive) {
     int i = WIDTH * at;
     return new Frozen(
         id(at),
-        requireNonNull(archive.lots().get(lot(at))).holders(),
+        requireNonNull(archive.placementGroups().get(placementGroup(at))).holders(),
         (int) (words[i + 3] >>> Integer.SIZE),
         (int) words[i + 3],
         words[i + 4],
@@ -75,12 +77,15 @@ public record SegmentList(long[] words) {
     return new TimeSpan(column, words[i + 7], words[i + 8], gap);
   }
 
-  /** For each lot, the part of it that is listed here, without holders. */
-  public List<Lot> shares(Archive archive) {
-    Map<Long, Lot> shares = new TreeMap<>();
+  /** For each placement group, the part of it that is listed here, without holders. */
+  public List<PlacementGroup> shares(Archive archive) {
+    Map<Long, PlacementGroup> shares = new TreeMap<>();
     for (int at = 0; at < size(); at++) {
-      Lot empty = new Lot(lot(at), List.of(), Segments.Sums.ZERO, 0);
-      shares.put(lot(at), shares.getOrDefault(lot(at), empty).plus(segment(at, archive)));
+      PlacementGroup empty =
+          new PlacementGroup(placementGroup(at), List.of(), Segments.Sums.ZERO, 0);
+      shares.put(
+          placementGroup(at),
+          shares.getOrDefault(placementGroup(at), empty).plus(segment(at, archive)));
     }
     return List.copyOf(shares.values());
   }

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /**
  * One table's segments that are not in its {@link Archive}, by extent id, in that order. It is an
@@ -170,6 +171,11 @@ public final class Segments extends AbstractMap<Long, Frozen> {
   /** One more than the highest number of any row, or 0. */
   public long endSeq() {
     return root.endSeq;
+  }
+
+  /** The lowest number of any row, or the greatest long. */
+  long firstSeq() {
+    return root.firstSeq;
   }
 
   /** Those that may have rows numbered in {@code [firstSeq, endSeq)}, in order of their ids. */

@@ -4,14 +4,13 @@ import java.util.List;
 import java.util.Map;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * A table's life before its transaction commits. It has its id and can take rows, under a name that
  * no SQL can spell.
  */
 public sealed interface StagingCommand extends CatalogCommand {
-  /** Staged names begin with a zero, and so sort before this. */
-  String FIRST_PUBLISHED_NAME = "\1";
 
   /**
    * The table's id is this entry's index.
@@ -45,12 +44,8 @@ public sealed interface StagingCommand extends CatalogCommand {
     @Override
     public LedgerState apply(LedgerState state) {
       Table found = state.catalog().table(table);
-      return found != null && isStaged(found) ? new DropTable(table).apply(state) : state;
+      return found != null && Catalog.isStaged(found) ? new DropTable(table).apply(state) : state;
     }
-  }
-
-  static boolean isStaged(Table table) {
-    return table.name().compareTo(FIRST_PUBLISHED_NAME) < 0;
   }
 
   static int owner(Table staged) {

@@ -7,11 +7,16 @@ package winnow.cluster.ledger;
  * @param firstSeq with {@code endSeq}, the rows that they numbered, which may be none
  * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND}, {@link #LOST} or
  *     what {@link #blindAt} gives
- * @param joint whether no read may end among the rows, since that could split a statement or a
- *     transaction. They are then of one round.
+ * @param atomicWrite whether no read may end among the rows, since that could split a statement or
+ *     a transaction. They are then of one round.
  */
 public record Stamp(
-    long firstMillis, long lastMillis, long firstSeq, long endSeq, long watermark, boolean joint) {
+    long firstMillis,
+    long lastMillis,
+    long firstSeq,
+    long endSeq,
+    long watermark,
+    boolean atomicWrite) {
   /**
    * In place of a watermark: nobody knows which one live reads had from this stamp's time until the
    * next one's, nor when in between its rows were numbered.
@@ -61,7 +66,7 @@ public record Stamp(
   /** As a cluster below level 3 can hold it. */
   public Stamp withoutTimeIfBlind() {
     return isTimedBlind()
-        ? new Stamp(firstMillis, lastMillis, firstSeq, endSeq, BLIND, joint)
+        ? new Stamp(firstMillis, lastMillis, firstSeq, endSeq, BLIND, atomicWrite)
         : this;
   }
 

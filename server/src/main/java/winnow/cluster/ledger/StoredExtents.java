@@ -15,6 +15,7 @@ import org.pcollections.TreePMap;
 import winnow.base.wire.Codec;
 import winnow.base.wire.Former;
 import winnow.base.wire.Holds;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /** The form in which {@link Extents} reach a snapshot. */
 final class StoredExtents {

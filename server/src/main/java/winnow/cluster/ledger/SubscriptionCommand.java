@@ -1,5 +1,6 @@
 package winnow.cluster.ledger;
 
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Revision;
 import winnow.cluster.ledger.catalog.StoredSubscription;
 

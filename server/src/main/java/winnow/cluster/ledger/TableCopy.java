@@ -3,6 +3,7 @@ package winnow.cluster.ledger;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.TableLifetime;
 
 /**
@@ -27,13 +28,13 @@ public record TableCopy(long table, String name, long watermark) {
     }
     if (hasLaterRows(state.extents())) {
       throw new WinnowException(
-          CatalogCommit.CONFLICT,
+          Conflicts.CONFLICT,
           "table \"%s\" cannot be renamed or dropped: rows have arrived since this transaction copied from it"
               .formatted(name),
           "Stop the feeds first, and then run the transaction again.");
     }
     if (hasLaterColumns(state)) {
-      throw CatalogCommit.conflict(
+      throw Conflicts.conflict(
           "the columns of table \"%s\" have changed since this transaction copied from it"
               .formatted(name));
     }

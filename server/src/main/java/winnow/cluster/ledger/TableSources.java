@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * Which tables were filled from which, so that a later transaction can check a swap. Each pair is

@@ -8,9 +8,14 @@ import org.pcollections.TreePVector;
  * small. Only the last stamp ever changes, and it answers for no time until another follows it.
  *
  * @param pages how many have left the state
+ * @param firstPage those before it are {@linkplain TimelineCommand.Forget forgotten}
+ * @param firstSeq where the rows end that the forgotten pages had stamped
  */
-public record Timeline(long pages, List<Stamp> recent) {
-  static final Timeline EMPTY = new Timeline(0, List.of());
+public record Timeline(long pages, List<Stamp> recent, long firstPage, long firstSeq) {
+  static final Timeline EMPTY = new Timeline(0, List.of(), 0, 0);
+
+  /** From which pages are forgotten. */
+  public static final int FORGETTING_LEVEL = 3;
 
   /** Stands for the time of day where the voters have not agreed on one. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
@@ -98,7 +103,7 @@ public record Timeline(long pages, List<Stamp> recent) {
 
   /**
    * Adds a stamp of one moment, to the last if that is young. The end of every round is a
-   * watermark, so it never comes to lie inside a joint stamp.
+   * watermark, so it never comes to lie inside an atomic write stamp.
    *
    * @param sameRound whether its rows belong to the round of the rows before them
    */
@@ -111,10 +116,15 @@ public record Timeline(long pages, List<Stamp> recent) {
         || last.endSeq() != next.firstSeq()
         || last.isBlind() != next.isBlind()
         || !last.sharesArrivalWith(next)
-        || (last.joint() ? hasRows && !sameRound : next.joint())) {
+        || (last.atomicWrite() ? hasRows && !sameRound : next.atomicWrite())) {
       return plus(
           new Stamp(
-              millis, millis, next.firstSeq(), next.endSeq(), next.watermark(), next.joint()));
+              millis,
+              millis,
+              next.firstSeq(),
+              next.endSeq(),
+              next.watermark(),
+              next.atomicWrite()));
     }
     Stamp grown =
         new Stamp(
@@ -123,11 +133,15 @@ public record Timeline(long pages, List<Stamp> recent) {
             last.firstSeq(),
             next.endSeq(),
             last.isTimedBlind() ? last.watermark() : next.watermark(),
-            last.joint());
-    return new Timeline(pages, TreePVector.from(recent).with(recent.size() - 1, grown));
+            last.atomicWrite());
+    return with(TreePVector.from(recent).with(recent.size() - 1, grown));
+  }
+
+  public Timeline with(List<Stamp> latest) {
+    return new Timeline(pages, latest, firstPage, firstSeq);
   }
 
   Timeline plus(Stamp stamp) {
-    return new Timeline(pages, TreePVector.from(recent).plus(stamp));
+    return with(TreePVector.from(recent).plus(stamp));
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.RepeatedTimes;
 
 /** Changes to the {@link Timeline}, besides the stamps of cuts. */
 public sealed interface TimelineCommand extends Command {
@@ -51,10 +52,35 @@ public sealed interface TimelineCommand extends Command {
   record Shelve(long page, int stamps) implements TimelineCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      List<Stamp> recent = state.timeline().recent();
-      return page == state.timeline().pages()
-          ? state.with(new Timeline(page + 1, List.copyOf(recent.subList(stamps, recent.size()))))
-          : state;
+      Timeline old = state.timeline();
+      if (page != old.pages()) {
+        return state;
+      }
+      List<Stamp> left = List.copyOf(old.recent().subList(stamps, old.recent().size()));
+      return state.with(new Timeline(page + 1, left, old.firstPage(), old.firstSeq()));
+    }
+  }
+
+  /**
+   * Lets the voters delete the pages before this one. Their stamps end at {@code endSeq}, before
+   * every row and key that is left.
+   */
+  record Forget(long firstPage, long endSeq) implements TimelineCommand {
+    /** The stamps of this number and of all later ones must stay. */
+    public static long firstNeededSeq(LedgerState state) {
+      return Restoration.running(state.catalog()) != null
+          ? -1
+          : Math.min(state.watermark(), state.extents().firstSeq()) - 1;
+    }
+
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Timeline old = state.timeline();
+      HolderRules.require(
+          firstPage <= old.pages() && endSeq <= firstNeededSeq(state), "those times are needed");
+      return firstPage <= old.firstPage()
+          ? state
+          : state.with(new Timeline(old.pages(), old.recent(), firstPage, endSeq));
     }
   }
 

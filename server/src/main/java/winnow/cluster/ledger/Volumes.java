@@ -29,7 +29,8 @@ import winnow.base.host.Host;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /**
  * Finds a table's segments as of a state, whether the state lists them or a volume does. Volumes
@@ -61,11 +62,11 @@ public final class Volumes {
   private static final int FETCHES_AT_ONCE = 8;
 
   /** All that a look-up needs of a list. Look-ups reach all over history, so more of these fit. */
-  private record Places(long[] ids, long[] lots) {
+  private record Places(long[] ids, long[] placementGroups) {
     Places(SegmentList list) {
       this(
           IntStream.range(0, list.size()).mapToLong(list::id).toArray(),
-          IntStream.range(0, list.size()).mapToLong(list::lot).toArray());
+          IntStream.range(0, list.size()).mapToLong(list::placementGroup).toArray());
     }
   }
 
@@ -164,7 +165,10 @@ public final class Volumes {
                   sought.subSet(places.ids[0], true, places.ids[places.ids.length - 1], true)) {
                 int at = Arrays.binarySearch(places.ids, id);
                 if (at >= 0) {
-                  holders.put(id, requireNonNull(archive.lots().get(places.lots[at])).holders());
+                  holders.put(
+                      id,
+                      requireNonNull(archive.placementGroups().get(places.placementGroups[at]))
+                          .holders());
                 }
               }
             })
@@ -244,7 +248,7 @@ public final class Volumes {
     List<Integer> holders = holdersOf(state, volume);
     if (state.extents().archiveOf(volume.table()).hasRemoved(volume)) {
       return failedFuture(
-          new WinnowException(RowFloor.EXPIRED, "rows that this read needs have expired since"));
+          new WinnowException(ExpiryBound.EXPIRED, "rows that this read needs have expired since"));
     }
     if (holders.isEmpty()) {
       return failedFuture(
@@ -296,8 +300,9 @@ public final class Volumes {
   }
 
   private static List<Integer> holdersOf(LedgerState state, Volume volume) {
-    Lot lot = state.extents().archiveOf(volume.table()).lots().get(volume.lot());
-    return lot == null ? List.of() : lot.holders();
+    PlacementGroup placementGroup =
+        state.extents().archiveOf(volume.table()).placementGroups().get(volume.placementGroup());
+    return placementGroup == null ? List.of() : placementGroup.holders();
   }
 
   private static WinnowException unavailable(

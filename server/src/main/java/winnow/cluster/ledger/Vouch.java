@@ -14,12 +14,15 @@ public record Vouch(Holding holding, long index) implements Request<Boolean> {
   /**
    * Whether the holder's copy is sound. Fails if it does not answer.
    *
-   * @param segmentMillis how much longer a lot may take for each of its segments
+   * @param segmentMillis how much longer a placement group may take for each of its segments
    */
   public CompletableFuture<Boolean> ask(
       Host host, LedgerState state, int holder, long segmentMillis) {
-    Lot lot = state.extents().archiveOf(holding.table()).lots().get(holding.extent());
-    long timeoutMillis = TIMEOUT_MILLIS + (lot == null ? 0 : segmentMillis * lot.sums().segments());
+    PlacementGroup placementGroup =
+        state.extents().archiveOf(holding.table()).placementGroups().get(holding.extent());
+    long timeoutMillis =
+        TIMEOUT_MILLIS
+            + (placementGroup == null ? 0 : segmentMillis * placementGroup.sums().segments());
     return host.network().call(holder, this, host.patience().millis(timeoutMillis));
   }
 }

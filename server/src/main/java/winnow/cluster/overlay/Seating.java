@@ -106,7 +106,7 @@ public final class Seating {
 
   /** Counts one voter more than is wanted, so that replacing a voter does not change the answer. */
   private static boolean canSpare(Cluster cluster, int members) {
-    int voters = Math.max(cluster.voters().size(), cluster.wantedVoters() + 1);
+    int voters = Math.max(cluster.voters().size(), cluster.leastVoters() + 1);
     int workers = cluster.active().size() - voters - rows(cluster, members) - 1;
     return workers >= LEAST_GROUPS * cluster.copies();
   }

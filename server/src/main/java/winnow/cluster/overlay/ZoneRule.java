@@ -10,8 +10,7 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 
 /**
- * Nothing rests on one zone: no zone has all copies of anything, nor more than F of the 2F + 1
- * votes.
+ * Nothing rests on one zone: no zone has all copies of anything, nor a majority of the votes.
  *
  * <p>The rule binds a cluster that could serve without any one of its zones. That takes three
  * zones, and F + 1 active members outside each. So the rule can still be met with a whole zone
@@ -26,11 +25,18 @@ public final class ZoneRule {
   private final Cluster cluster;
   private final boolean bindsVotes;
   private final boolean bindsCopies;
+  private final int outsideLargestZone;
 
   private ZoneRule(Cluster cluster) {
     this.cluster = cluster;
     Seating seating = Seating.of(cluster);
     List<Integer> active = cluster.active().stream().map(Member::id).toList();
+    outsideLargestZone =
+        active.size()
+            - zonesOf(active).entrySet().stream()
+                .mapToInt(Multiset.Entry::getCount)
+                .max()
+                .orElse(0);
     bindsVotes = canSpareAnyZone(active);
     bindsCopies = canSpareAnyZone(active.stream().filter(id -> !seating.isSpared(id)).toList());
   }
@@ -55,11 +61,21 @@ public final class ZoneRule {
   }
 
   public boolean hasTooManyVotes(String zone, Collection<Integer> voters) {
-    return bindsVotes && zonesOf(voters).count(zone) > cluster.tolerance();
+    int minority = Math.clamp((voters.size() - 1) / 2, cluster.tolerance(), mostVotes());
+    return bindsVotes && zonesOf(voters).count(zone) > minority;
   }
 
   public boolean hasRoomForVote(String zone, Collection<Integer> voters) {
-    return !bindsVotes || zonesOf(voters).count(zone) < cluster.tolerance();
+    return !bindsVotes || zonesOf(voters).count(zone) < mostVotes();
+  }
+
+  private int mostVotes() {
+    return cluster.tolerance() + SpareVoters.of(cluster);
+  }
+
+  /** The most votes that a zone could take with it, and leave members enough for a majority. */
+  int mostLostVotes() {
+    return bindsVotes ? outsideLargestZone - 1 : Integer.MAX_VALUE;
   }
 
   private boolean canSpareAnyZone(List<Integer> nodes) {

@@ -4,7 +4,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
-import winnow.cluster.raft.membership.MembershipManager;
 
 /**
  * Makes a leader step down when it has long been unable to apply a committed entry, since all nodes

@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -12,9 +13,17 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.util.function.CheckedSupplier;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.base.host.Request;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.Peers;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.restart.RecoveryPoint;
+import winnow.cluster.raft.restart.RestartNote;
 
 /**
  * Every request for a vote passes here, to or from this voter, and is held to its floor. There is
@@ -33,7 +42,7 @@ final class Ballots {
   private final ElectionTimer timer;
   private final RaftFolder folder;
   private final RestartNote note;
-  private final Supplier<Floor> floor;
+  private final Supplier<RecoveryPoint> floor;
   private final BooleanSupplier trustsLeader;
   private final long run;
   private final List<Vote> received = new ArrayList<>();
@@ -51,7 +60,7 @@ final class Ballots {
       RaftFolder folder,
       RestartNote note,
       Incarnations incarnations,
-      Supplier<Floor> floor,
+      Supplier<RecoveryPoint> floor,
       BooleanSupplier trustsLeader) {
     this.incarnations = incarnations;
     incarnation = incarnations.own();
@@ -138,6 +147,21 @@ final class Ballots {
       makeDurable(term);
     } catch (IOException _) {
       // A request for a vote needs the same record, and fails without it.
+    }
+  }
+
+  /**
+   * Records a term while Ratis takes it up, so that the two wait for the disk together. If Ratis
+   * does not, the record is only ahead, which spends a vote that was never given.
+   */
+  <T> T whileRecording(long term, CheckedSupplier<T, IOException> call) throws IOException {
+    Thread recorder =
+        Thread.ofPlatform().daemon().name("ledger-term").start(() -> awaitRecord(term));
+    try {
+      return call.get();
+    } finally {
+      // It must not write after this run of Ratis has ended.
+      Uninterruptibles.joinUninterruptibly(recorder);
     }
   }
 

@@ -20,7 +20,18 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
 import winnow.cluster.overlay.Routes;
 import winnow.cluster.overlay.Seating;
-import winnow.cluster.raft.membership.MembershipManager;
+import winnow.cluster.raft.log.History;
+import winnow.cluster.raft.log.Image;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.Leadership;
+import winnow.cluster.raft.log.LedgerEntry;
+import winnow.cluster.raft.log.Lineage;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.Proposal;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.log.Refusals;
+import winnow.cluster.raft.log.Voters;
 import winnow.cluster.raft.membership.Roster;
 import winnow.cluster.raft.membership.VoterRecord;
 import winnow.cluster.raft.relay.EntryRelay;
@@ -31,6 +42,7 @@ import winnow.cluster.raft.relay.Pulse;
 import winnow.cluster.raft.relay.ReadPoll.Answer;
 import winnow.cluster.raft.relay.ReadPoll.Claim;
 import winnow.cluster.raft.relay.ReadPoll.Mark;
+import winnow.cluster.raft.restart.RestartNote;
 
 /**
  * The ledger's loop, which joins the history to the voter, the feed, the proposer and the reads.

@@ -10,7 +10,7 @@ import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ratis's election timeout. A vote takes five syncs, one after another, so on slow disks it would
+ * Ratis's election timeout. A vote takes four syncs, one after another, so on slow disks it would
  * never come in a fixed time. The timeout is twice what a vote has been seen to take, and is back
  * to normal once a leader has committed. Only speed rests on it. Safe from any thread.
  */

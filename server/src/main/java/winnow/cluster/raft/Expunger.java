@@ -5,6 +5,10 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Loop;
+import winnow.cluster.raft.log.Image;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.log.Secrecy;
 
 /**
  * Looks through a voter's files, once each time that Ratis starts, for secrets that the state no

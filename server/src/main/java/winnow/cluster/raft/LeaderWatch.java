@@ -6,6 +6,10 @@ import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.host.Patience;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.restart.LogClaim;
+import winnow.cluster.raft.restart.Succession;
 
 /**
  * Notices that the leader has gone, and holds a {@link Succession}. Time in which this node itself
@@ -29,6 +33,8 @@ public final class LeaderWatch {
   private final RatisServer server;
   private final Incarnations incarnations;
   private final Supplier<LogClaim> own;
+  private final Supplier<Cluster> cluster;
+  private final ZoneProbe zoneProbe;
   private final Patience patience;
   private final Reachability reachability;
   private final long promptMillis;
@@ -39,12 +45,19 @@ public final class LeaderWatch {
   private boolean hopeless;
 
   LeaderWatch(
-      Host host, Loop loop, RatisServer server, Incarnations incarnations, Supplier<LogClaim> own) {
+      Host host,
+      Loop loop,
+      RatisServer server,
+      Incarnations incarnations,
+      Supplier<Cluster> cluster,
+      Supplier<LogClaim> own) {
     this.incarnations = incarnations;
     this.host = host;
     this.loop = loop;
     this.server = server;
     this.own = own;
+    this.cluster = cluster;
+    zoneProbe = new ZoneProbe(host, loop, server.self());
     patience = host.patience();
     reachability = new Reachability(host, loop, server);
     promptMillis = RatisOptions.silenceMillis(host.settings());
@@ -93,11 +106,12 @@ public final class LeaderWatch {
     if (server.leads()) {
       heard(server.self());
     }
-    if (host.nowMillis() - reachCheckedAtMillis >= REACH_MILLIS) {
+    if (host.nowMillis() - reachCheckedAtMillis >= patience.forSize(REACH_MILLIS)) {
       reachCheckedAtMillis = host.nowMillis();
       reachability.check();
     }
     if (!isLeaderless()) {
+      suspectZone();
       loop.after(CHECK_MILLIS, this::check);
       return;
     }
@@ -117,6 +131,19 @@ public final class LeaderWatch {
       }
     }
     loop.after(ANSWER_MILLIS, () -> decide(succession, ANSWER_MILLIS));
+  }
+
+  /** A leader whose zone is lost is treated like one that has resigned. */
+  private void suspectZone() {
+    long heardAt = heardAtMillis;
+    if (patience.isLargeCluster() && silentMillis() > promptMillis) {
+      zoneProbe.probe(
+          cluster.get(),
+          server.voters(),
+          leader,
+          promptMillis * 4 / 5 + 2 * patience.latenessMillis(),
+          () -> resigned = resigned || heardAt == heardAtMillis);
+    }
   }
 
   private void decide(Succession succession, long waitedMillis) {

@@ -29,29 +29,36 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
-import winnow.cluster.raft.membership.Tenancy;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.Peers;
+import winnow.cluster.raft.membership.AddressClaim;
 import winnow.cluster.raft.relay.LedgerReads;
 import winnow.cluster.raft.relay.ReadPoll;
+import winnow.cluster.raft.restart.RestartNote;
 
 /**
  * Sends Ratis's calls over the node's own links, which bring encryption, addresses that can change,
  * and the certainty of reaching the member that was meant.
  */
-final class LinkRpc implements RaftServerRpc, ServerFactory {
+public final class LinkRpc implements RaftServerRpc, ServerFactory {
   private static final long CALL_MILLIS = 1000;
   private static final long SNAPSHOT_MILLIS = 20_000;
+  private static final long EXPEDITED_MILLIS = 200;
 
   private final Network network;
-  private final Supplier<Tenancy.Caller> caller;
+  private final Supplier<AddressClaim.Caller> caller;
   private final Ballots ballots;
   private final LogMachine machine;
   private final Map<Integer, Long> answeredAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Long> reachedAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Map<Integer, Incarnation>> told = new ConcurrentHashMap<>();
   private volatile boolean displaced;
+  private volatile long expeditedUntilMillis = Long.MIN_VALUE;
   private volatile Supplier<@Nullable StandIn> standIn = () -> null;
 
-  LinkRpc(Network network, Supplier<Tenancy.Caller> caller, Ballots ballots, LogMachine machine) {
+  LinkRpc(
+      Network network, Supplier<AddressClaim.Caller> caller, Ballots ballots, LogMachine machine) {
     this.network = network;
     this.caller = caller;
     this.ballots = ballots;
@@ -156,7 +163,7 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
             timeoutMillis)
         .whenComplete(
             (_, failure) -> {
-              if (failure != null && Tenancy.isTaken(failure)) {
+              if (failure != null && AddressClaim.isTaken(failure)) {
                 displaced = true;
               }
             })
@@ -194,6 +201,14 @@ final class LinkRpc implements RaftServerRpc, ServerFactory {
   /** A follower still follows, though it may be waiting for its disk. */
   void noteReached(RaftPeerId follower) {
     reachedAtMillis.put(Peers.member(follower), network.patience().awakeMillis());
+  }
+
+  void expedite() {
+    expeditedUntilMillis = network.patience().awakeMillis() + EXPEDITED_MILLIS;
+  }
+
+  boolean isExpedited() {
+    return network.patience().awakeMillis() < expeditedUntilMillis;
   }
 
   boolean isSilentFor(int follower, long millis) {

@@ -12,7 +12,6 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import winnow.cluster.raft.membership.MembershipManager;
 
 /** Ratis makes its transport from a class name. This one hands over a {@link LinkRpc}. */
 public final class LinkRpcType implements RpcType {

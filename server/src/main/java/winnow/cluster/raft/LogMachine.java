@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.LightLoops;
+import winnow.cluster.raft.log.CommitMark;
+import winnow.cluster.raft.log.LedgerEntry;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.MarkWriter;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.log.Snapshots;
 
 /** Ratis's state machine. It keeps no state of its own, and hands what is committed to a sink. */
 final class LogMachine extends BaseStateMachine {

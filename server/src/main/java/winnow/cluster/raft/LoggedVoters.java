@@ -7,6 +7,8 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.LogEntryHeader;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.Peers;
 
 /**
  * The voters as a running server's files have them. Ratis counts majorities by a copy that it keeps

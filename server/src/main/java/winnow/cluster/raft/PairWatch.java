@@ -7,15 +7,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
-import winnow.cluster.raft.Absentees.Absentee;
 import winnow.cluster.raft.membership.Occupant;
 import winnow.cluster.raft.membership.Roster;
+import winnow.cluster.raft.restart.Absentees;
+import winnow.cluster.raft.restart.Absentees.Absentee;
+import winnow.cluster.raft.restart.Survey;
 
 /**
  * Looks for the missing one of two voters, on behalf of a running voter that has no leader. Only an
  * operator's word and a {@link Survey} can let that go on without it. Runs on the voter's loop.
  */
-final class PairWatch {
+public final class PairWatch {
   private static final Logger LOG = LoggerFactory.getLogger(PairWatch.class);
   private static final long ASK_MILLIS = 1000;
 

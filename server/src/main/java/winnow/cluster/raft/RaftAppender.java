@@ -22,6 +22,8 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.Peers;
 
 /**
  * The leader's thread for one follower, with one call in flight. Unlike Ratis's own, it never
@@ -29,9 +31,9 @@ import org.apache.ratis.statemachine.SnapshotInfo;
  *
  * <p>Only the quickest majority gets each entry at once. A follower whose answer was not needed
  * gets the next entries in one batch, a little later, and so takes the place of any that has
- * slowed.
+ * slowed. While commits are {@link LinkRpc#expedite expedited}, none rests.
  */
-final class RaftAppender extends LogAppenderBase {
+public final class RaftAppender extends LogAppenderBase {
   private static final long HEARTBEAT_MILLIS = 125;
   private static final long LINGER_MILLIS = 30;
   private static final long RETRY_MILLIS = 50;
@@ -187,7 +189,7 @@ final class RaftAppender extends LogAppenderBase {
 
   private void matched(long index) {
     FollowerInfo follower = getFollower();
-    spare = index > follower.getMatchIndex() && wasSpare(index);
+    spare = index > follower.getMatchIndex() && !rpc.isExpedited() && wasSpare(index);
     if (index >= follower.getNextIndex()) {
       follower.setNextIndex(index + 1);
     }
@@ -229,7 +231,7 @@ final class RaftAppender extends LogAppenderBase {
             });
   }
 
-  void install(SnapshotInfo snapshot) throws IOException {
+  public void install(SnapshotInfo snapshot) throws IOException {
     // Ratis would send this leader's latest voters, which the follower's log does not have yet.
     LogEntryProto voters =
         machine.snapshots().configurationAt(new LogEnd(snapshot.getTerm(), snapshot.getIndex()));

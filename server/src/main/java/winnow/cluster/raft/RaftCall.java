@@ -2,7 +2,8 @@ package winnow.cluster.raft;
 
 import java.util.Map;
 import winnow.base.host.Request;
-import winnow.cluster.raft.membership.Tenancy;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.membership.AddressClaim;
 
 /**
  * One of Ratis's calls between voters. The request and its answer are Ratis's protobufs.
@@ -11,8 +12,8 @@ import winnow.cluster.raft.membership.Tenancy;
  * @param to the latest that the caller knows of the member that it calls
  * @param news all incarnations that the caller knows, unless it has told that member before
  */
-record RaftCall(
-    Tenancy.Caller caller,
+public record RaftCall(
+    AddressClaim.Caller caller,
     Incarnation from,
     Incarnation to,
     Map<Integer, Incarnation> news,
@@ -25,7 +26,7 @@ record RaftCall(
    */
   record Reply(byte[] answer, Map<Integer, Incarnation> incarnations) {}
 
-  enum Kind {
+  public enum Kind {
     APPEND,
     VOTE,
     SNAPSHOT,

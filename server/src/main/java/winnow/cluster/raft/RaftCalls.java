@@ -49,11 +49,19 @@ final class RaftCalls {
           case APPEND -> append(AppendEntriesRequestProto.parseFrom(request));
           case VOTE -> votes.vote(RequestVoteRequestProto.parseFrom(request));
           case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(request));
-          case TAKE_OVER ->
-              ratis.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request));
+          case TAKE_OVER -> stand(StartLeaderElectionRequestProto.parseFrom(request));
         };
     ballots.makeDurable(division.getInfo().getCurrentTerm());
     return reply.toByteArray();
+  }
+
+  /** Ratis begins the next term only if the log ends in this one, and is long enough. */
+  private MessageLite stand(StartLeaderElectionRequestProto request) throws IOException {
+    long term = division.getInfo().getCurrentTerm();
+    TermIndex needed = TermIndex.valueOf(request.getLeaderLastEntry());
+    return needed.getTerm() == term && has(needed) && division.getInfo().isFollower()
+        ? ballots.whileRecording(term + 1, () -> ratis.startLeaderElection(request))
+        : ratis.startLeaderElection(request);
   }
 
   /** Lets a voter stand that is being added, though no leader has called it since its start. */

@@ -29,15 +29,21 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Replica;
+import winnow.cluster.raft.log.Image;
+import winnow.cluster.raft.log.Lineage;
+import winnow.cluster.raft.log.NodePaths;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.log.Refusals;
+import winnow.cluster.raft.log.Secrecy;
+import winnow.cluster.raft.membership.AddressClaim;
+import winnow.cluster.raft.membership.Hello;
 import winnow.cluster.raft.membership.KnownSeeds;
-import winnow.cluster.raft.membership.MemberAdmission;
 import winnow.cluster.raft.membership.NodeIdentity;
 import winnow.cluster.raft.membership.Occupant;
-import winnow.cluster.raft.membership.Predecessor;
 import winnow.cluster.raft.membership.RetiredException;
 import winnow.cluster.raft.membership.Roster;
-import winnow.cluster.raft.membership.Tenancy;
 import winnow.cluster.raft.membership.VoterRecord;
+import winnow.cluster.raft.restart.RestartNote;
 
 /** The ledger of a real node: a Raft group among the voters, which all other nodes follow. */
 public final class RaftLedger implements Ledger, AutoCloseable {
@@ -56,7 +62,6 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
   private static final int FOUNDER = 1;
   private static final long SAVE_MILLIS = 5000;
-  private static final long GREET_MILLIS = 1000;
   private static final long RETRY_MILLIS = 200;
 
   private final Host host;
@@ -223,7 +228,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   private void resume(SupersededFolder folder, List<String> seeds) {
     long identity = papers.identity();
-    WinnowException.await(Tenancy.requireOwnAddress(host, roster));
+    WinnowException.await(AddressClaim.requireOwnAddress(host, roster));
     remember(seeds);
     Optional<Predecessor> predecessor = WinnowException.await(core.voter().findPredecessor(place));
     core.voter().expect(seeds);
@@ -231,14 +236,15 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     // Greetings and their answers tell the others of this address, so they come later.
     predecessor.ifPresent(core.voter()::succeed);
     admitOthers();
-    loop.after(hasMoved() ? 0 : GREET_MILLIS, () -> greetUntilLed(identity, seeds));
+    loop.after(hasMoved() ? 0 : MemberAdmission.GREET_MILLIS, () -> greetUntilLed(identity, seeds));
     persist(core::read);
     core.history().require(papers.tip());
     persist(this::read);
     requireMembership(identity);
     if (hasMoved()) {
       Member last = requireNonNull(roster.cluster().member(self()));
-      WinnowException.await(Tenancy.requireVacant(host, last, last.place().link(), place.link()));
+      WinnowException.await(
+          AddressClaim.requireVacant(host, last, last.place().link(), place.link()));
       persist(() -> propose(new MemberCommand.Move(self(), place.orInZoneOf(last.place()))));
     }
     folder.takeOver();
@@ -275,9 +281,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private void greetUntilLed(long identity, List<String> seeds) {
     if (!stopped.isDone() && (leader() == Network.NOBODY || hasMoved())) {
       checkOwnAddress();
-      var hello = new MemberAdmission.Hello(true, server() != null, identity, place);
-      MemberAdmission.greet(host, roster, hello, seeds);
-      loop.after(GREET_MILLIS, () -> greetUntilLed(identity, seeds));
+      var hello = new Hello(true, server() != null, identity, place);
+      long gapMillis = MemberAdmission.greetWhileWaiting(host, roster, hello, seeds, hasMoved());
+      loop.after(gapMillis, () -> greetUntilLed(identity, seeds));
     }
   }
 
@@ -289,7 +295,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     if (meant && server() != null) {
       core.voter().introduceTo(recall.callerLink());
     } else if (meant) {
-      var hello = new MemberAdmission.Hello(true, false, identity, place);
+      var hello = new Hello(true, false, identity, place);
       MemberAdmission.greet(host, roster, hello, List.of(recall.callerLink()));
     }
     return CompletableFuture.completedFuture(meant);
@@ -299,7 +305,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   private void lookForCopies() {
     if (leader() == Network.NOBODY) {
       checkOwnAddress();
-      Tenancy.askAVoter(host, roster)
+      AddressClaim.askAVoter(host, roster)
           .thenAccept(
               voter -> {
                 if (voter.cluster().id() == roster.cluster().id()
@@ -311,7 +317,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   private void checkOwnAddress() {
-    Tenancy.requireOwnAddress(host, roster)
+    AddressClaim.requireOwnAddress(host, roster)
         .whenComplete((_, failure) -> roster.evictIfTaken(failure));
   }
 
@@ -365,7 +371,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
   private void watchForMove(@Nullable Member member) {
     if (member != null && !member.place().link().equals(place.link())) {
-      stopped.completeExceptionally(Tenancy.taken(self(), member.place().link()));
+      stopped.completeExceptionally(AddressClaim.taken(self(), member.place().link()));
     }
   }
 
@@ -392,6 +398,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     Cluster saved = papers.cluster();
     boolean votes = cluster.voters().contains(self());
     if (!saved.voters().equals(cluster.voters())
+        || saved.tolerance() != cluster.tolerance()
         || (votes && !cluster.members().values().stream().allMatch(one -> knows(saved, one)))) {
       savePapers();
     }
@@ -474,6 +481,14 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   @Override
+  public void expedite() {
+    RatisServer server = server();
+    if (server != null) {
+      server.expedite();
+    }
+  }
+
+  @Override
   public void expunge(String prefix, Predicate<String> isSecret) {
     core.voter().expunge(new Secrecy(prefix, isSecret));
   }
@@ -490,7 +505,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
   }
 
   /** Null unless this node votes. */
-  @Nullable RatisServer server() {
+  public @Nullable RatisServer server() {
     return core.voter().server();
   }
 

@@ -14,6 +14,7 @@ import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import winnow.base.host.Setting;
 import winnow.base.host.Settings;
+import winnow.cluster.raft.log.RaftFolder;
 import winnow.cluster.raft.relay.Proposer;
 
 /** Where and why Ratis runs differently from its defaults. */

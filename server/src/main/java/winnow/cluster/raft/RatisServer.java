@@ -39,7 +39,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
-import winnow.cluster.raft.membership.Tenancy;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.Peers;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.log.Voters;
+import winnow.cluster.raft.membership.AddressClaim;
 
 /**
  * A running Ratis server, in this project's terms. Safe from any thread: whatever can wait for
@@ -76,7 +81,7 @@ public final class RatisServer {
       Host host,
       Executor loop,
       int self,
-      Supplier<Tenancy.Caller> caller,
+      Supplier<AddressClaim.Caller> caller,
       Ballots ballots,
       LogMachine machine,
       Voters known,
@@ -127,7 +132,7 @@ public final class RatisServer {
   }
 
   /** Starts an election now, as if the leader had handed over. On the voter's loop only. */
-  void stand() {
+  public void stand() {
     LOG.info("A majority hears no leader, so this node stands for election");
     RaftPeerId leader =
         Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
@@ -243,7 +248,7 @@ public final class RatisServer {
   }
 
   /** Why it must be restarted, or null. */
-  @Nullable String trouble() {
+  public @Nullable String trouble() {
     Throwable failure = machine.failure();
     if (failure != null) {
       return failure.toString();
@@ -258,7 +263,7 @@ public final class RatisServer {
     return rpc.isDisplaced();
   }
 
-  Incarnation incarnation() {
+  public Incarnation incarnation() {
     return rpc.incarnation();
   }
 
@@ -267,7 +272,7 @@ public final class RatisServer {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(Peers::member);
   }
 
-  long term() {
+  public long term() {
     return division.getInfo().getCurrentTerm();
   }
 
@@ -275,7 +280,7 @@ public final class RatisServer {
     return division.properties().minRpcTimeoutMs();
   }
 
-  boolean leads() {
+  public boolean leads() {
     return division.getInfo().isLeader();
   }
 
@@ -389,6 +394,11 @@ public final class RatisServer {
             .setType(RaftClientRequest.writeRequestType())
             .build();
     order(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
+  }
+
+  /** See {@link RaftAppender}. */
+  void expedite() {
+    rpc.expedite();
   }
 
   /** Ratis lets a new voter count only once it has caught up. */

@@ -13,17 +13,18 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.host.Request;
+import winnow.cluster.raft.log.Voters;
 
 /**
  * Makes a leader hand over when it reaches followers that cannot reach it, and has no majority
  * without them. Its heartbeats then keep it in office while no read or change gets through. A slow
  * leader is not taken for one: it must keep getting answers while the calls to it keep failing.
  */
-final class Reachability {
+public final class Reachability {
   /** Asks whether the voter can call the asker back. */
   record CanCallBack() implements Request<Boolean> {}
 
-  record CallBack() implements Request<Boolean> {}
+  public record CallBack() implements Request<Boolean> {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Reachability.class);
   private static final long CALL_MILLIS = 500;

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.jspecify.annotations.Nullable;
+import winnow.cluster.raft.log.Peers;
 
 /**
  * Casts the vote of the lost one of two voters, while they are adding a third. A candidate then

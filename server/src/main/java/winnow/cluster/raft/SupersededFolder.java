@@ -18,6 +18,7 @@ import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.raft.log.CommitMark;
 import winnow.cluster.raft.membership.NodeIdentity;
 
 /**

@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,18 +23,32 @@ import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.raft.Absentees.Absentee;
-import winnow.cluster.raft.Absentees.Role;
-import winnow.cluster.raft.membership.MemberAdmission;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.overlay.SpareVoters;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.IncarnationFile;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.membership.AddressClaim;
 import winnow.cluster.raft.membership.Occupant;
 import winnow.cluster.raft.membership.Roster;
-import winnow.cluster.raft.membership.Tenancy;
+import winnow.cluster.raft.membership.Welcome;
+import winnow.cluster.raft.restart.Absentees;
+import winnow.cluster.raft.restart.Absentees.Absentee;
+import winnow.cluster.raft.restart.Absentees.Role;
+import winnow.cluster.raft.restart.LogClaim;
+import winnow.cluster.raft.restart.RecoveryPoint;
+import winnow.cluster.raft.restart.RestartNote;
+import winnow.cluster.raft.restart.Survey;
+import winnow.cluster.raft.restart.SurveyRounds;
+import winnow.cluster.raft.restart.Witnesses;
 
 /**
  * Gathers the answers for a {@link Survey}, for as long as that takes, and says whom it waits for.
- * Only an operator ends the wait for a node that does not answer. Runs on the voter's loop.
+ * Only an operator ends the wait for a node that does not answer, unless that is one of the {@link
+ * SpareVoters}. Runs on the voter's loop.
  */
-final class Surveyor {
+public final class Surveyor {
   /**
    * The operator's word, passed on once to the others that wait just then. A later restart must not
    * inherit it, since the absent may have been back in between.
@@ -41,24 +56,29 @@ final class Surveyor {
   record GivenUp(List<String> names) implements Message {}
 
   /**
-   * Comes before each question, and takes the member's place there. See {@link Tenancy} and {@link
-   * Incarnations}.
+   * Comes before each question, and takes the member's place there. See {@link AddressClaim} and
+   * {@link Incarnations}.
    */
-  record Introduce(String link, Map<Integer, Incarnation> incarnations) implements Request<Known> {}
+  public record Introduce(String link, Map<Integer, Incarnation> incarnations)
+      implements Request<Known> {}
 
   /**
    * @param strangers the link addresses of the nodes that a voter waits for without knowing them
    * @param stored whether the caller's incarnations will outlast the answering process
    */
   record Known(
-      MemberAdmission.Welcome roster,
+      Welcome roster,
       List<String> strangers,
       Map<Integer, Incarnation> incarnations,
       boolean stored) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
   private static final long POLL_MILLIS = 100;
+  private static final long LARGE_POLL_MILLIS = 1000;
   private static final long ASK_MILLIS = 1000;
+
+  /** Going on without a voter is safe at any time, but makes that one survey again. */
+  private static final long SPARE_AFTER_MILLIS = 5000;
 
   private final Host host;
   private final Loop loop;
@@ -66,24 +86,26 @@ final class Surveyor {
   private final Incarnations incarnations;
   private final IncarnationFile incarnationFile;
   private final boolean acceptsDamage;
-  private final BiConsumer<Floor, Survey> onFloor;
+  private final BiConsumer<RecoveryPoint, Survey> onFloor;
   private final Runnable onOutranked;
   private final Map<Integer, Boolean> stored = new HashMap<>();
   private final Set<String> unheardSeeds = new TreeSet<>();
   private final Set<String> givenUp = new HashSet<>();
   private final Set<Integer> asking = new HashSet<>();
+  private final Map<Integer, Long> askedAtMillis = new HashMap<>();
   private final Set<String> probing = new HashSet<>();
   private @Nullable SurveyRounds rounds;
   private boolean closed;
   private boolean alone;
 
   /** The floor that a matching {@link RestartNote} gives, once it is confirmed. */
-  private @Nullable Floor noted;
+  private @Nullable RecoveryPoint noted;
 
   private Witnesses witnesses = Witnesses.NONE;
   private long committed = -1;
   private long begunAtMillis;
   private long complainAtMillis;
+  private long spareAtMillis;
 
   /**
    * @param onOutranked told that a survey has ended without a floor, and needs a later incarnation
@@ -92,7 +114,7 @@ final class Surveyor {
       Host host,
       Loop loop,
       Roster roster,
-      BiConsumer<Floor, Survey> onFloor,
+      BiConsumer<RecoveryPoint, Survey> onFloor,
       Runnable onOutranked) {
     this.host = host;
     this.loop = loop;
@@ -114,7 +136,7 @@ final class Surveyor {
             Introduce.class,
             loop,
             (from, caller) ->
-                Tenancy.moveIn(host, roster, from, caller.link())
+                AddressClaim.moveIn(host, roster, from, caller.link())
                     .thenComposeAsync(_ -> introduced(from, caller, mayVote.getAsBoolean()), loop));
   }
 
@@ -123,7 +145,7 @@ final class Surveyor {
       throw new WinnowException(SqlState.UNAVAILABLE, "node " + roster.self() + " is stopping");
     }
     incarnations.learn(caller.incarnations());
-    MemberAdmission.Welcome welcome = roster.welcome(from);
+    Welcome welcome = roster.welcome(from);
     List<String> strangers = strangers();
     Map<Integer, Incarnation> known = incarnations.all();
     CompletableFuture<Boolean> kept = incarnationFile.keep();
@@ -162,7 +184,7 @@ final class Surveyor {
    * @param ofNote none unless the files match a {@link RestartNote}
    */
   void begin(LogStatus own, Witnesses ofNote) {
-    noted = new Floor(own.term(), own.end());
+    noted = new RecoveryPoint(own.term(), own.end());
     witnesses = ofNote;
     SurveyRounds begun = new SurveyRounds(new Survey(roster.self(), own), incarnations);
     rounds = begun;
@@ -170,6 +192,7 @@ final class Surveyor {
     alone = own.voters().isOnly(roster.self());
     begunAtMillis = host.nowMillis();
     complainAtMillis = begunAtMillis + Absentees.NOTABLE_MILLIS;
+    spareAtMillis = begunAtMillis + SPARE_AFTER_MILLIS;
     poll(begun);
   }
 
@@ -201,15 +224,31 @@ final class Surveyor {
     }
     conclude(polled);
     if (rounds == polled) {
-      polled.survey().others().forEach(member -> ask(polled, member));
+      polled.survey().others().stream()
+          .filter(isDue(polled.survey()))
+          .forEach(member -> ask(polled, member));
       silent(polled.survey()).forEach(member -> roster.addressOf(member).ifPresent(this::probe));
       strangers().forEach(this::probe);
       loop.after(POLL_MILLIS, () -> poll(polled));
     }
   }
 
+  /**
+   * Each answer carries all members. So in a large cluster, those whose answers still count are
+   * asked more rarely, which leaves the starting voters some of their processors.
+   */
+  private Predicate<Integer> isDue(Survey polled) {
+    Set<Integer> silent = silent(polled);
+    long sinceMillis = host.nowMillis() - LARGE_POLL_MILLIS;
+    return member ->
+        !host.patience().isLargeCluster()
+            || silent.contains(member)
+            || askedAtMillis.getOrDefault(member, sinceMillis) <= sinceMillis;
+  }
+
   private void ask(SurveyRounds polled, int member) {
     if (asking.add(member)) {
+      askedAtMillis.put(member, host.nowMillis());
       int round = polled.round();
       long timeoutMillis = host.patience().millis(ASK_MILLIS);
       // One voter's evidence of newer nodes holds for all, or the rest would go on without it.
@@ -271,15 +310,14 @@ final class Surveyor {
       onOutranked.run();
       return;
     }
-    reviewed.review(
-        roster.cluster().voters(), roster.replaced(), id -> givenUp.contains(Integer.toString(id)));
+    review(reviewed);
     Survey polled = reviewed.survey();
     if (alone || polled.lostOfPair().isPresent()) {
       polled.await(roster.others());
     } else if (!polled.voters().pair().isEmpty()) {
       polled.ask(roster.others());
     }
-    Optional<Floor> floor =
+    Optional<RecoveryPoint> floor =
         Optional.ofNullable(noted)
             .filter(_ -> polled.hasHeard(witnesses) && polled.confirmsNote(knownCommitted()))
             .or(() -> polled.floor(knownCommitted(), !strangers().isEmpty()));
@@ -290,10 +328,36 @@ final class Surveyor {
       rounds = null;
       var _ = incarnationFile.keep();
       onFloor.accept(floor.get(), polled);
-    } else if (host.nowMillis() >= complainAtMillis) {
-      complainAtMillis = host.nowMillis() + Absentees.COMPLAINT_MILLIS;
-      LOG.warn("{}", absentees().describe());
+    } else if (host.nowMillis() >= complainAtMillis
+        && reviewed.dispensable(spare(polled)).isEmpty()) {
+      complain(absentees());
     }
+  }
+
+  private void complain(Absentees absent) {
+    if (!absent.equals(Absentees.NONE)) {
+      complainAtMillis = host.nowMillis() + Absentees.COMPLAINT_MILLIS;
+      LOG.warn("{}", absent.describe());
+    }
+  }
+
+  private void review(SurveyRounds reviewed) {
+    int spare = spare(reviewed.survey());
+    reviewed.limitSpared(spare);
+    Set<Integer> dispensable = reviewed.dispensable(spare);
+    if (dispensable.isEmpty()) {
+      spareAtMillis = host.nowMillis() + SPARE_AFTER_MILLIS;
+    } else if (host.nowMillis() >= spareAtMillis) {
+      LOG.warn("The other voters are enough, so this one no longer waits for {}", dispensable);
+      reviewed.spare(spare);
+    }
+    reviewed.review(
+        roster.cluster().voters(), roster.replaced(), id -> givenUp.contains(Integer.toString(id)));
+  }
+
+  private int spare(Survey polled) {
+    Cluster cluster = roster.cluster();
+    return Math.min(SpareVoters.of(cluster), polled.spare(cluster.voters(), cluster.tolerance()));
   }
 
   /** The voters that could not store this one's incarnation, if they are more than may forget. */
@@ -302,7 +366,10 @@ final class Surveyor {
         polled.voters().all().stream()
             .filter(id -> !stored.getOrDefault(id, true) && !givenUp.contains(id.toString()))
             .toList();
-    return polled.voters().hasMajority(id -> !failed.contains(id)) ? List.of() : failed;
+    Set<Integer> spared = Objects.requireNonNull(rounds).spared();
+    return polled.voters().hasMajority(id -> !failed.contains(id) && !spared.contains(id))
+        ? List.of()
+        : failed;
   }
 
   private boolean hasEnoughLogs(Survey polled) {

@@ -17,6 +17,9 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.LifeCycle;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.Peers;
+import winnow.cluster.raft.log.Voters;
 
 /**
  * Answers requests for votes. Raft has a server vote whatever its own configuration says. Ratis
@@ -58,7 +61,11 @@ final class VoteRequests {
     if (request.getCandidateTerm() <= spentTerm) {
       throw new IOException("this term's vote is spent");
     }
-    return ballots.signed(ratis.requestVote(stranger ? underKnownName(request) : request));
+    RequestVoteRequestProto named = stranger ? underKnownName(request) : request;
+    return ballots.signed(
+        isKnown(candidate)
+            ? ballots.whileRecording(request.getCandidateTerm(), () -> ratis.requestVote(named))
+            : ratis.requestVote(named));
   }
 
   /**

@@ -19,11 +19,27 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
-import winnow.cluster.raft.LogStatus.Trust;
-import winnow.cluster.raft.membership.MembershipManager;
-import winnow.cluster.raft.membership.Predecessor;
+import winnow.cluster.raft.log.CommittedLog;
+import winnow.cluster.raft.log.Image;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.LedgerEntry;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.log.LogStatus.Trust;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.log.Salvage;
+import winnow.cluster.raft.log.Secrecy;
+import winnow.cluster.raft.log.Voters;
+import winnow.cluster.raft.membership.AddressClaim;
 import winnow.cluster.raft.membership.Roster;
-import winnow.cluster.raft.membership.Tenancy;
+import winnow.cluster.raft.restart.Absentees;
+import winnow.cluster.raft.restart.LogClaim;
+import winnow.cluster.raft.restart.NoteHandover;
+import winnow.cluster.raft.restart.RecoveryPoint;
+import winnow.cluster.raft.restart.RestartNote;
+import winnow.cluster.raft.restart.Survey;
+import winnow.cluster.raft.restart.Witnesses;
 
 /**
  * Runs Ratis for as long as this node is a voter. Every start takes the same road, be it after a
@@ -72,7 +88,7 @@ final class Voter {
   private final PairWatch pairWatch;
   private final boolean acceptsDamage;
   private volatile @Nullable RatisServer server;
-  private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
+  private volatile RecoveryPoint floor = new RecoveryPoint(0, LogEnd.EMPTY);
   private volatile long run;
   private volatile @Nullable LeaderWatch watch;
   private @Nullable RatisServer stopped;
@@ -263,7 +279,7 @@ final class Voter {
       throw new WinnowException(SqlState.UNAVAILABLE, "node " + self + " does not vote yet");
     }
     if (incarnations.of(from).outranks(call.from()) || !roster.admits(from, call.caller())) {
-      throw Tenancy.taken(from, roster.addressOf(from).orElse(call.caller().link()));
+      throw AddressClaim.taken(from, roster.addressOf(from).orElse(call.caller().link()));
     }
     incarnations.learn(from, call.from());
     try {
@@ -375,7 +391,7 @@ final class Voter {
       files = null;
       LogStatus own = status();
       if (own.trust() == Trust.CURRENT) {
-        floor = new Floor(own.term(), own.end());
+        floor = new RecoveryPoint(own.term(), own.end());
         run(own, false);
       } else {
         survey(own);
@@ -411,7 +427,7 @@ final class Voter {
     wake();
   }
 
-  private void surveyed(Floor found, Survey survey) {
+  private void surveyed(RecoveryPoint found, Survey survey) {
     floor = found;
     surveyedAtMillis = host.nowMillis();
     LogStatus own = status();
@@ -484,7 +500,7 @@ final class Voter {
           new RatisServer(host, loop, self, roster::caller, ballots, machine, known, founder);
       trust = own.trust();
       server = started;
-      watch = new LeaderWatch(host, loop, started, incarnations, this::testify);
+      watch = new LeaderWatch(host, loop, started, incarnations, roster::cluster, this::testify);
       noteProgress(started);
     } catch (IOException | UncheckedIOException | CompletionException failure) {
       LOG.debug("Raft did not start", failure);

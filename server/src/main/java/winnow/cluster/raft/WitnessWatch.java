@@ -8,8 +8,12 @@ import java.util.Set;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.Member;
-import winnow.cluster.raft.LogStatus.Trust;
+import winnow.cluster.raft.log.LogStatus.Trust;
+import winnow.cluster.raft.log.Voters;
 import winnow.cluster.raft.membership.Roster;
+import winnow.cluster.raft.restart.LogClaim;
+import winnow.cluster.raft.restart.RestartNote;
+import winnow.cluster.raft.restart.Witnesses;
 
 /**
  * Names the {@link Witnesses} of a current voter's {@link RestartNote}. It puts a survey's question
@@ -25,6 +29,7 @@ final class WitnessWatch {
   private final RestartNote note;
   private final Set<Integer> asking = new HashSet<>();
   private final Map<Integer, Boolean> answeredAsCurrent = new HashMap<>();
+  private long turns;
 
   WitnessWatch(Host host, Loop loop, Roster roster, RestartNote note) {
     this.host = host;
@@ -33,7 +38,11 @@ final class WitnessWatch {
     this.note = note;
   }
 
+  /** Every voter asks every other, so the many of a large cluster skip turns. */
   void ask(Voters voters) {
+    if (turns++ % host.patience().forSize(1) != 0) {
+      return;
+    }
     answeredAsCurrent.keySet().retainAll(voters.current());
     for (int voter : voters.current()) {
       if (voter != roster.self() && asking.add(voter)) {

@@ -11,7 +11,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * The time that is known to have passed, and how the voters' clocks have moved against it. What

@@ -9,8 +9,8 @@ import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.RepeatedTimes;
 import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.catalog.RepeatedTimes;
 
 /** Finds whether a time is among the {@link RepeatedTimes}, also before the ledger has it. */
 public final class RepeatCheck {

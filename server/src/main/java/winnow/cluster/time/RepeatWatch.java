@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.Ledger;
-import winnow.cluster.ledger.RepeatedTimes;
 import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.TimelineCommand;
+import winnow.cluster.ledger.catalog.RepeatedTimes;
 
 /**
  * Tells the ledger of {@link RepeatedTimes}. Every voter does, and keeps what it saw until the

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
-import winnow.base.host.DiskFile;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Request;
+import winnow.base.host.Setting;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
@@ -35,7 +35,8 @@ import winnow.cluster.overlay.ZoneRule;
 /**
  * Moves old stamps from the ledger's state to the voters' disks. The leader drops a page from the
  * state once F + 1 voters have synced it. Each voter goes round its pages, and fetches those that
- * it lacks. A drain ends only once F + 1 voters have every page that the leaving member has.
+ * it lacks. A drain ends only once F + 1 voters have every page that the leaving member has. Pages
+ * that are older than every row and key are forgotten, and each node then deletes their files.
  */
 public final class StampKeeper {
   record Keep(StampPage page) implements Request<Boolean> {}
@@ -54,18 +55,19 @@ public final class StampKeeper {
   record Found(List<StampPage> some) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(StampKeeper.class);
-  private static final String FOLDER = "timeline";
-  private static final String FILE = FOLDER + "/stamps";
   private static final long PAUSE_MILLIS = 500;
+  private static final long FORGET_MILLIS = 20_000;
   private static final long CALL_MILLIS = 2_000;
   private static final int MOST_FOUND = 16;
   private static final int MOST_ASKED = 16;
   private static final int PAGES_FIRST_TIME = 256;
+  private static final int PAGES_FORGOTTEN_AT_ONCE = 1024;
 
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
-  private @Nullable DiskFile file;
+  private final StampFiles files;
+  private long deletedBefore;
   private long nextChecked;
 
   /** The pages below it have been looked at since this process became a voter. */
@@ -82,6 +84,7 @@ public final class StampKeeper {
   private StampKeeper(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
+    this.files = new StampFiles(host.disk());
     this.loop = host.loop("stamps");
   }
 
@@ -99,6 +102,7 @@ public final class StampKeeper {
         .serve(Search.class, Runnable::run, (_, ask) -> loop.submit(() -> keeper.search(ask)));
     host.network().serve(CanSpare.class, loop, (_, ask) -> keeper.canSpare(ask));
     loop.after(PAUSE_MILLIS, keeper::shelve);
+    loop.after(FORGET_MILLIS, keeper::forget);
     loop.execute(keeper::check);
     return keeper;
   }
@@ -111,7 +115,7 @@ public final class StampKeeper {
   /** Completes once F + 1 voters have shown that they need no page of a member's, or else fails. */
   public static CompletableFuture<?> spare(Host host, LedgerState state, int member) {
     long pages = state.timeline().pages();
-    return pages == 0
+    return pages == state.timeline().firstPage()
         ? CompletableFuture.completedFuture(true)
         : askVoters(host, state.cluster(), new CanSpare(member, pages));
   }
@@ -189,7 +193,7 @@ public final class StampKeeper {
                         SqlState.UNAVAILABLE,
                         "page " + page + " of the times may be on a node that does not answer",
                         "Try again once every node is retired, or is up and can read "
-                            + FILE
+                            + StampFiles.FOLDER
                             + "."));
               }
             });
@@ -237,6 +241,45 @@ public final class StampKeeper {
         _ -> loop.after(PAUSE_MILLIS, this::shelve));
   }
 
+  private void forget() {
+    loop.after(FORGET_MILLIS, this::forget);
+    LedgerState state = ledger.state();
+    if (ledger.leads() && state.releases().level() >= Timeline.FORGETTING_LEVEL) {
+      // If it fails, the pages are still there at the next look.
+      unneeded(state).ifPresent(ledger::propose);
+    }
+    long firstPage = state.timeline().firstPage();
+    if (firstPage > deletedBefore) {
+      try {
+        files.deleteBefore(firstPage);
+        deletedBefore = firstPage;
+      } catch (UncheckedIOException failure) {
+        LOG.warn("Old times stay for now: {}", failure.getMessage());
+      }
+    }
+  }
+
+  /** A page that this node lacks goes with a later one. */
+  private Optional<TimelineCommand.Forget> unneeded(LedgerState state) {
+    Timeline timeline = state.timeline();
+    long neededSeq = TimelineCommand.Forget.firstNeededSeq(state);
+    // A backup's folder knows its cluster's history by the stamps of its last run.
+    long keptMillis = host.wallMillis() - host.settings().getLong(Setting.EXPIRY_TIMES_MILLIS);
+    Optional<TimelineCommand.Forget> found = Optional.empty();
+    long end = Math.min(timeline.pages(), timeline.firstPage() + PAGES_FORGOTTEN_AT_ONCE);
+    for (long number = timeline.firstPage(); number < end; number++) {
+      StampPage page = read(state.cluster().id(), number);
+      if (page != null) {
+        Stamp last = page.stamps().getLast();
+        if (last.endSeq() > neededSeq || last.lastMillis() > keptMillis) {
+          break;
+        }
+        found = Optional.of(new TimelineCommand.Forget(number + 1, last.endSeq()));
+      }
+    }
+    return found;
+  }
+
   /** Times count from the first table, an upgrade or a restore, even if no row follows. */
   private static boolean lacksFirstStamp(LedgerState state) {
     List<Stamp> recent = state.timeline().recent();
@@ -276,14 +319,17 @@ public final class StampKeeper {
   private void check() {
     LedgerState state = ledger.state();
     long pages = state.timeline().pages();
-    if (pages == 0 || !state.cluster().voters().contains(ledger.self())) {
-      checked = 0;
+    long firstPage = state.timeline().firstPage();
+    if (pages == firstPage || !state.cluster().voters().contains(ledger.self())) {
+      checked = firstPage;
       lacked.clear();
       lost.clear();
-      stocked = pages == 0;
+      stocked = pages == firstPage;
       loop.after(PAUSE_MILLIS, this::check);
       return;
     }
+    checked = Math.max(checked, firstPage);
+    lacked.headSet(firstPage).clear();
     long cluster = state.cluster().id();
     for (int i = 0;
         i < PAGES_FIRST_TIME && checked < pages && read(cluster, checked) != null;
@@ -292,7 +338,7 @@ public final class StampKeeper {
     }
     boolean first = checked < pages;
     stocked |= !first && lost.containsAll(lacked);
-    long number = first ? checked++ : nextToCheck(pages);
+    long number = first ? checked++ : nextToCheck(firstPage, pages);
     CompletableFuture<Boolean> sound = CompletableFuture.completedFuture(true);
     if (read(cluster, number) != null && isOnDisk(cluster, number)) {
       lacked.remove(number);
@@ -308,18 +354,20 @@ public final class StampKeeper {
         sound,
         _ -> loop.after(first ? 1 : PAUSE_MILLIS, this::check),
         failure -> {
-          LOG.warn("Page {} of {} is lacking: {}", number, FILE, failure.getMessage());
-          nextChecked = first ? Math.min(nextChecked, number) : nextChecked;
+          LOG.warn("Page {} of {} is lacking: {}", number, StampFiles.FOLDER, failure.getMessage());
+          nextChecked = first ? Math.min(nextChecked, number - firstPage) : nextChecked;
           loop.after(PAUSE_MILLIS, this::check);
         });
   }
 
   /** A new voter goes round only the pages that it still waits for. */
-  private long nextToCheck(long pages) {
+  private long nextToCheck(long firstPage, long pages) {
     List<Long> awaited =
         stocked ? List.of() : lacked.stream().filter(page -> !lost.contains(page)).toList();
     long turn = nextChecked++;
-    return awaited.isEmpty() ? turn % pages : awaited.get(Math.floorMod(turn, awaited.size()));
+    return awaited.isEmpty()
+        ? firstPage + turn % (pages - firstPage)
+        : awaited.get(Math.floorMod(turn, awaited.size()));
   }
 
   /** A new voter does not wait for a page that is lost, which takes every member's word. */
@@ -359,40 +407,24 @@ public final class StampKeeper {
   }
 
   private boolean isOnDisk(long cluster, long number) {
-    try (DiskFile stored = host.disk().openUncached(FILE)) {
-      return readFrom(stored, cluster, number) != null;
+    try {
+      return files.readUncached(cluster, number, this::isOfThisHistory) != null;
     } catch (UncheckedIOException | WinnowException unreadable) {
       return false;
     }
   }
 
   private @Nullable StampPage readOrFail(long cluster, long number) {
-    return file == null && !host.disk().exists(FILE) ? null : readFrom(open(), cluster, number);
+    return files.read(cluster, number, this::isOfThisHistory);
   }
 
-  private @Nullable StampPage readFrom(DiskFile pages, long cluster, long number) {
-    if (pages.size() < (number + 1) * StampPage.BYTES) {
-      return null;
-    }
-    byte[] bytes = new byte[StampPage.BYTES];
-    pages.read(number * StampPage.BYTES, bytes, 0, bytes.length);
-    StampPage page = StampPage.read(bytes, cluster, number);
-    return page != null && ledger.includes(page.source()) ? page : null;
+  private boolean isOfThisHistory(StampPage page) {
+    return ledger.includes(page.source());
   }
 
   private boolean write(StampPage page) {
-    DiskFile open = open();
-    open.write(page.number() * StampPage.BYTES, page.bytes(), 0, StampPage.BYTES);
-    open.sync();
-    host.disk().syncFolder(FOLDER);
+    files.write(page, ledger.state().releases().level() < Timeline.FORGETTING_LEVEL);
     lacked.remove(page.number());
     return true;
-  }
-
-  private DiskFile open() {
-    if (file == null) {
-      file = host.disk().exists(FILE) ? host.disk().open(FILE) : host.disk().create(FILE);
-    }
-    return Objects.requireNonNull(file);
   }
 }

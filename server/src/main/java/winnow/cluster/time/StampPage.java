@@ -11,7 +11,7 @@ import winnow.cluster.ledger.Bookmark;
 import winnow.cluster.ledger.Stamp;
 
 /**
- * The format of the file {@code timeline/stamps}: page n at n times {@link #BYTES}. A page is a
+ * The format of the {@link StampFiles}, in which each page takes {@link #BYTES}. A page is a
  * big-endian length, an {@link Envelope} of this record, and zeros. Within one history pages never
  * change. One that is damaged or was never written reads as missing.
  *
@@ -41,7 +41,7 @@ public record StampPage(long cluster, long number, List<Stamp> steps, Bookmark s
               stamp.firstSeq() - before.endSeq(),
               stamp.endSeq() - stamp.firstSeq(),
               stamp.endSeq() - stamp.watermark(),
-              stamp.joint()));
+              stamp.atomicWrite()));
       before = stamp;
     }
     StampPage page = new StampPage(cluster, number, steps, source);
@@ -90,7 +90,12 @@ public record StampPage(long cluster, long number, List<Stamp> steps, Bookmark s
       long end = seq + step.endSeq();
       stamp =
           new Stamp(
-              millis, millis + step.lastMillis(), seq, end, end - step.watermark(), step.joint());
+              millis,
+              millis + step.lastMillis(),
+              seq,
+              end,
+              end - step.watermark(),
+              step.atomicWrite());
       stamps.add(stamp);
     }
     return stamps;

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
@@ -55,7 +54,7 @@ public final class Stamps {
     this.ledger = ledger;
   }
 
-  /** Pages 0 to {@code timeline.pages()} hold all of a timeline's stamps, in order. */
+  /** The pages from a timeline's first to {@code timeline.pages()} hold its stamps, in order. */
   public List<Stamp> page(Timeline timeline, long number) {
     if (number == timeline.pages()) {
       return timeline.recent();
@@ -76,6 +75,13 @@ public final class Stamps {
   }
 
   private @Nullable Stamp ofRow(Timeline timeline, long seq) {
+    if (seq < timeline.firstSeq()) {
+      throw new WinnowException(
+          SqlState.INVALID_PARAMETER,
+          "nothing is known of _seq %d any more, since all rows and keys below %d are gone"
+              .formatted(seq, timeline.firstSeq()),
+          "Use %d or later.".formatted(timeline.firstSeq()));
+    }
     Stamp stamp = find(timeline, one -> one.endSeq() > seq).after;
     if (stamp != null && stamp.endsLoss()) {
       throw lost("row " + seq, stamp);
@@ -88,11 +94,11 @@ public final class Stamps {
    * number among rows that are older than all stamps is refused.
    */
   public long outsideTransactions(Timeline timeline, long watermark) {
-    Stamp stamp = ofRow(timeline, watermark);
+    Stamp stamp = watermark == 0 ? null : ofRow(timeline, watermark);
     if (stamp == null && watermark > 0) {
       refuseBeforeAllStamps(watermark);
     }
-    return stamp != null && stamp.joint() ? stamp.firstSeq() : watermark;
+    return stamp != null && stamp.atomicWrite() ? stamp.firstSeq() : watermark;
   }
 
   /** Releases before 0.4.0 recorded neither their watermarks nor the ends of statements. */
@@ -119,7 +125,6 @@ public final class Stamps {
     while (millis != Timeline.UNKNOWN_TIME && ledger.state().timeline().clockMillis() <= millis) {
       TimelineCommand tick =
           ledger.state().order().numbered() == 0
-                  && ledger.state().releases().level() > ClusterLevel.FIRST
               ? new TimelineCommand.TickBeforeRows(millis + 1)
               : new TimelineCommand.Tick(millis + 1);
       WinnowException.await(ledger.propose(tick));
@@ -193,19 +198,23 @@ public final class Stamps {
     }
     long number = timeline.pages();
     if (reached.test(recent.getFirst())) {
-      number = firstWhere(number, at -> reached.test(page(timeline, at).getLast()));
+      number =
+          firstWhere(
+              timeline.firstPage(), number, at -> reached.test(page(timeline, at).getLast()));
     }
     List<Stamp> page = page(timeline, number);
-    int found = (int) firstWhere(page.size(), at -> reached.test(page.get(Math.toIntExact(at))));
+    int found = (int) firstWhere(0, page.size(), at -> reached.test(page.get(Math.toIntExact(at))));
     Stamp before =
-        found > 0 ? page.get(found - 1) : number > 0 ? page(timeline, number - 1).getLast() : null;
+        found > 0
+            ? page.get(found - 1)
+            : number > timeline.firstPage() ? page(timeline, number - 1).getLast() : null;
     return new Turn(before, found < page.size() ? page.get(found) : null);
   }
 
-  /** The first position below the count that passes, or the count. */
-  private static long firstWhere(long count, LongPredicate passes) {
-    long low = 0;
-    for (long high = count; low < high; ) {
+  /** The first position in {@code [from, to)} that passes, or {@code to}. */
+  private static long firstWhere(long from, long to, LongPredicate passes) {
+    long low = from;
+    for (long high = to; low < high; ) {
       long middle = (low + high) >>> 1;
       if (passes.test(middle)) {
         high = middle;

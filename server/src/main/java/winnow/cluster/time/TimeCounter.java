@@ -7,16 +7,14 @@ import winnow.base.host.Host;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.wire.ClusterLevel;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
-import winnow.cluster.ledger.Release;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * Carries the ledger's {@link CountedTime} on by this node's monotonic clock, from when the node
@@ -64,17 +62,11 @@ public final class TimeCounter {
       countFrom(stored, host.nowMillis());
     }
     watched |=
-        followsACounter() && stored != null && !Restoration.cameAfter(catalog, stored.watermark());
+        followsALeader() && stored != null && !Restoration.cameAfter(catalog, stored.watermark());
   }
 
-  /**
-   * A leader of 0.6.0 leaves the count standing, as a stop does. One that has announced no release
-   * is taken to count, since that can only keep rows longer.
-   */
-  private boolean followsACounter() {
-    int leader = ledger.leader();
-    Release release = ledger.state().releases().announced().getOrDefault(leader, Release.OWN);
-    return leader != Network.NOBODY && !ledger.leads() && release.level() > ClusterLevel.FIRST;
+  private boolean followsALeader() {
+    return ledger.leader() != Network.NOBODY && !ledger.leads();
   }
 
   private synchronized void countFrom(@Nullable CountedTime time, long atMillis) {

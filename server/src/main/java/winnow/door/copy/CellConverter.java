@@ -47,8 +47,8 @@ final class CellConverter {
     }
     for (int position = 0; position < columns.length; position++) {
       if (columns[position] == null) {
-        columns[position] =
-            Column.allNull(target.table().fields().get(position).type(), cells.rows);
+        Type type = target.table().fields().get(position).type();
+        columns[position] = target.defaults().column(position, type, cells.rows);
       }
     }
     Batch rows = new Batch(cells.rows, Arrays.asList(columns));

@@ -3,9 +3,9 @@ package winnow.door.copy;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.time.ZoneId;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
@@ -34,6 +34,7 @@ public final class Target {
   private final String verb;
   private final Table table;
   private final int[] positions;
+  private final Defaults defaults;
   private final boolean[] inKey;
   private final long overheadBytes;
   private final boolean saved;
@@ -48,13 +49,13 @@ public final class Target {
    * @param names none for all the table's columns
    */
   public Target(String verb, Table table, List<String> names) {
-    this(verb, table, names, false, true, Keys.AS_IN_SQL, ClosedPeriod.NONE);
+    this(verb, table, find(table, names), false, true, Keys.AS_IN_SQL, ClosedPeriod.NONE);
   }
 
   private Target(
       String verb,
       Table table,
-      List<String> names,
+      int[] positions,
       boolean saved,
       boolean rounds,
       Keys keys,
@@ -66,25 +67,23 @@ public final class Target {
     this.verb = verb;
     this.table = table;
     int width = table.fields().size();
-    positions = names.isEmpty() ? all(width) : find(table, names);
+    this.positions = positions;
+    defaults = saved ? Defaults.NONE : Defaults.of(table);
     inKey = new boolean[width];
     for (int position : table.key()) {
       inKey[position] = true;
     }
-    long bytes = 0;
+    long bytes = defaults.bytes();
     for (Field field : table.fields()) {
       bytes += Long.BYTES + (field.type().kind() == Kind.CHAR ? field.type().precision() : 0);
     }
     overheadBytes = bytes;
   }
 
-  private static int[] all(int width) {
-    int[] positions = new int[width];
-    Arrays.setAll(positions, at -> at);
-    return positions;
-  }
-
   private static int[] find(Table table, List<String> names) {
+    if (names.isEmpty()) {
+      return table.columnsInUse();
+    }
     int[] positions = new int[names.size()];
     boolean[] named = new boolean[table.fields().size()];
     for (int i = 0; i < positions.length; i++) {
@@ -104,22 +103,28 @@ public final class Target {
     return positions;
   }
 
-  Target withColumns(List<String> names) {
-    return new Target(verb, table, names, saved, rounds, keys, closed);
+  /** The first so many columns as they are stored, dropped ones included. */
+  public Target withFirstStored(int columns) {
+    int[] first = IntStream.range(0, columns).toArray();
+    return new Target(verb, table, first, saved, rounds, keys, closed);
+  }
+
+  public Target withColumns(List<String> names) {
+    return new Target(verb, table, find(table, names), saved, rounds, keys, closed);
   }
 
   /** For the same table with other options. */
   public Target describedAs(Table described) {
     return described.equals(table)
         ? this
-        : new Target(verb, described, names(), saved, rounds, keys, closed);
+        : new Target(verb, described, positions, saved, rounds, keys, closed);
   }
 
   /** Refuses the rows of a closed period early, while their lines are known. */
   public Target refusing(ClosedPeriod period) {
     return period.equals(closed)
         ? this
-        : new Target(verb, table, names(), saved, rounds, keys, period);
+        : new Target(verb, table, positions, saved, rounds, keys, period);
   }
 
   /** The {@link ClosedPeriod#bound} that it knows of. */
@@ -134,14 +139,14 @@ public final class Target {
 
   /** For a backup's rows. They have been stored once, so no limit on input may keep them out. */
   public Target forSavedRows() {
-    return new Target(verb, table, names(), true, rounds, keys, ClosedPeriod.NONE);
+    return new Target(verb, table, positions, true, rounds, keys, ClosedPeriod.NONE);
   }
 
   /** Says whether text with more digits than its column may be rounded, as it is in COPY. */
   public Target rounding(boolean allowed) {
     return allowed == rounds
         ? this
-        : new Target(verb, table, names(), saved, allowed, keys, closed);
+        : new Target(verb, table, positions, saved, allowed, keys, closed);
   }
 
   /** For text that is no SQL: keys must pass a {@link KeyCheck}, and zones have one reading. */
@@ -149,7 +154,7 @@ public final class Target {
     return new Target(
         verb,
         table,
-        names(),
+        positions,
         saved,
         rounds,
         keysAreNumbers ? Keys.NUMBERS : Keys.IDENTIFIERS,
@@ -193,8 +198,14 @@ public final class Target {
   /** Reads values for the column at this position in the table. */
   public ValueReader reader(int position, boolean binary, ZoneId zone) {
     ValueReader reader = readerAsInSql(position, binary, zone);
-    if (keys == Keys.AS_IN_SQL || table.fields().get(position).type().kind() != Kind.TIMESTAMPTZ) {
+    if (keys == Keys.AS_IN_SQL) {
       return reader;
+    }
+    Kind kind = table.fields().get(position).type().kind();
+    if (kind != Kind.TIMESTAMPTZ) {
+      return kind.isInteger() && !binary && !inKey[position]
+          ? new WholeFloatReader(reader)
+          : reader;
     }
     return (bytes, from, to, into) -> {
       Doubts.requireClearOffset(bytes, from, to);
@@ -204,6 +215,12 @@ public final class Target {
 
   private ValueReader readerAsInSql(int position, boolean binary, ZoneId zone) {
     Type type = table.fields().get(position).type();
+    if (binary
+        && type.kind().isInteger()
+        && !inKey[position]
+        && (saved || table.fields().get(position).widened())) {
+      return ValueReader.binaryIntegerUpTo(type);
+    }
     if (saved) {
       return ValueReader.stored(type, binary);
     }
@@ -214,6 +231,20 @@ public final class Target {
       return ValueReader.binary(type);
     }
     return rounds ? ValueReader.text(type, zone) : ValueReader.unroundedText(type, zone);
+  }
+
+  public Defaults defaults() {
+    return defaults;
+  }
+
+  /** Gives the row that is being added the defaults of all but the statement's first columns. */
+  public void addDefaults(OpenRows open, int given) {
+    for (int position : defaults.positions()) {
+      int column = Ints.indexOf(positions, position);
+      if (column < 0 || column >= given) {
+        defaults.addTo(open.columns[position], position);
+      }
+    }
   }
 
   public List<String> names() {

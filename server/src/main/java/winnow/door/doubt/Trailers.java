@@ -17,8 +17,8 @@ import winnow.base.value.Bytes;
 
 /**
  * Finds the lines that could be trailers, totals or opening records, in one pass over the files of
- * a load. It keeps what the rows look like and add up to, and {@link Suspect} weighs a line against
- * that.
+ * a load. It keeps what the rows look like and add up to, and {@link TrailerCheck} weighs a line
+ * against that.
  */
 public final class Trailers {
   private static final int ROWS_AHEAD = 16;
@@ -218,7 +218,7 @@ public final class Trailers {
     }
     if (loadRows == 0 && ahead.size() == 1) {
       Row only = ahead.getFirst();
-      if (new Suspect(only.values(), emptyRow(), others(), true).endsEmptyFile()) {
+      if (new TrailerCheck(only.values(), emptyRow(), others(), true).endsEmptyFile()) {
         doubt(only, "it holds only zeros, as for a file without rows");
       }
     }
@@ -249,7 +249,7 @@ public final class Trailers {
     }
     String figure = null;
     for (Row row : ahead.reversed()) {
-      figure = new Suspect(row.values(), above.values(), others(), true).closingFigure();
+      figure = new TrailerCheck(row.values(), above.values(), others(), true).closingFigure();
       if (figure == null) {
         break;
       }
@@ -262,8 +262,8 @@ public final class Trailers {
         && ahead.stream().skip(1).allMatch(row -> standsOut(row, others()));
   }
 
-  private static boolean standsOut(Row row, Suspect.Others others) {
-    return new Suspect(row.values(), row.values(), others, true).standsOut();
+  private static boolean standsOut(Row row, TrailerCheck.Others others) {
+    return new TrailerCheck(row.values(), row.values(), others, true).standsOut();
   }
 
   private void advance(boolean nearEnd, boolean atEnd) {
@@ -275,7 +275,7 @@ public final class Trailers {
     Row row = ahead.removeFirst();
     boolean opening = fileRows < openingLines;
     if (previous != null && !opening && (nearEnd || isWorthWeighing(row))) {
-      weigh(row, new Suspect(row.values(), previous.values(), others(), atEnd));
+      weigh(row, new TrailerCheck(row.values(), previous.values(), others(), atEnd));
     }
     for (int column = 0; column < columns.size(); column++) {
       SeenValue value = row.values()[column];
@@ -311,7 +311,8 @@ public final class Trailers {
         IntStream.range(0, usual.size()).forEach(at -> usual.get(at).add(row.values()[at]));
       }
       // Under any key, so that an export, which knows none, sees the same rows as usual.
-      Suspect.Others others = new Suspect.Others(next.size(), usual, List.of(), List.of());
+      TrailerCheck.Others others =
+          new TrailerCheck.Others(next.size(), usual, List.of(), List.of());
       if (first.stream().limit(lines).allMatch(row -> standsOut(row, others))) {
         return lines;
       }
@@ -319,17 +320,17 @@ public final class Trailers {
     return 0;
   }
 
-  private Suspect.Others others() {
-    Suspect.Scope file = scope(fileRows, fileSums);
-    return new Suspect.Others(
+  private TrailerCheck.Others others() {
+    TrailerCheck.Scope file = scope(fileRows, fileSums);
+    return new TrailerCheck.Others(
         seenRows,
         columns,
         key,
         loadRows == fileRows ? List.of(file) : List.of(file, scope(loadRows, loadSums)));
   }
 
-  private Suspect.Scope scope(long rows, List<RunningSum> sums) {
-    return new Suspect.Scope(rows - openingLines, rows + 2, sums);
+  private TrailerCheck.Scope scope(long rows, List<RunningSum> sums) {
+    return new TrailerCheck.Scope(rows - openingLines, rows + 2, sums);
   }
 
   private void weighFirst(Row row, Row next) {
@@ -337,13 +338,13 @@ public final class Trailers {
         IntStream.range(0, columns.size())
             .mapToObj(column -> fileSums.get(column).without(row.values()[column]))
             .toList();
-    List<Suspect.Scope> scopes =
+    List<TrailerCheck.Scope> scopes =
         Collections.nCopies(others().scopes().size(), scope(fileRows - 1, rest));
-    Suspect.Others others = new Suspect.Others(seenRows, columns, key, scopes);
-    weigh(row, new Suspect(row.values(), next.values(), others, true));
+    TrailerCheck.Others others = new TrailerCheck.Others(seenRows, columns, key, scopes);
+    weigh(row, new TrailerCheck(row.values(), next.values(), others, true));
   }
 
-  private void weigh(Row row, Suspect suspect) {
+  private void weigh(Row row, TrailerCheck suspect) {
     String reason = suspect.doubt();
     if (reason != null) {
       doubt(row, Doubt.UNLIKE + reason);

@@ -30,12 +30,13 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
-import winnow.door.session.Notice;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.backend.Backend;
 import winnow.door.session.role.Access;
+import winnow.door.session.role.Login;
 import winnow.door.session.role.ShownLabels;
+import winnow.door.session.setting.Notice;
 import winnow.door.session.socket.Door;
 import winnow.door.session.socket.Pipe;
 import winnow.door.session.transaction.KnownOutage;
@@ -125,8 +126,8 @@ public final class HttpServer implements Door.Protocol {
       case "GET /ready" -> ready(pipe, exchange, true);
       case "GET /ready/reads" -> ready(pipe, exchange, false);
       default -> {
-        Session.Login login = guard.login(exchange);
-        pipe.admit();
+        Login login = guard.login(exchange);
+        pipe.admit(login.isAdminIn(node.ledger().state().catalog()));
         exchange.keepAlive();
         routeLoggedIn(pipe, outage, login, url, exchange);
       }
@@ -134,7 +135,7 @@ public final class HttpServer implements Door.Protocol {
   }
 
   private void routeLoggedIn(
-      Pipe pipe, KnownOutage outage, Session.Login login, Url url, Exchange exchange) {
+      Pipe pipe, KnownOutage outage, Login login, Url url, Exchange exchange) {
     Matcher rows = ROWS.matcher(url.route());
     switch (url.route()) {
       case "GET /" -> resource(exchange, "console.html", "text/html");
@@ -184,7 +185,7 @@ public final class HttpServer implements Door.Protocol {
       Pipe pipe,
       KnownOutage outage,
       Exchange exchange,
-      Session.Login login,
+      Login login,
       String route,
       Map<String, String> settings,
       BiConsumer<Session, List<Notice>> work) {
@@ -215,10 +216,12 @@ public final class HttpServer implements Door.Protocol {
   }
 
   /** Metrics are most wanted when there is no majority. They then name nothing. */
-  private ShownLabels labelsFor(Session.Login login) {
+  private ShownLabels labelsFor(Login login) {
     Optional<LedgerState> state =
         node.ledger().leader() == Network.NOBODY ? Optional.empty() : confirmedState();
-    return state.map(now -> ShownLabels.of(login, now)).orElse(new ShownLabels(Access.NOTHING));
+    return state
+        .map(now -> ShownLabels.of(login, now, node.host().wallMillis()))
+        .orElse(new ShownLabels(Access.NOTHING));
   }
 
   private void ready(Pipe pipe, Exchange exchange, boolean forWrites) {
@@ -264,7 +267,7 @@ public final class HttpServer implements Door.Protocol {
   /** 503 is for whatever is worth sending again. */
   private static HttpResponseStatus status(String code) {
     return switch (code) {
-      case "28P01" -> HttpResponseStatus.UNAUTHORIZED;
+      case "28P01", "28000" -> HttpResponseStatus.UNAUTHORIZED;
       case "42501" -> HttpResponseStatus.FORBIDDEN;
       case "42P01" -> HttpResponseStatus.NOT_FOUND;
       case "54000" -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;

@@ -11,15 +11,15 @@ import winnow.base.value.ByteSink;
 import winnow.base.value.ColumnPrinter;
 import winnow.base.value.ValueWriter;
 import winnow.door.copy.RowFormat;
-import winnow.door.session.Notice;
+import winnow.door.session.setting.Notice;
 
 /** Writes the values of JSON answers. */
-final class Json {
+public final class Json {
   static final String TYPE = "application/json";
 
   private Json() {}
 
-  static void string(String text, ByteSink out) {
+  public static void string(String text, ByteSink out) {
     out.put('"');
     out.put(JsonStringEncoder.getInstance().quoteAsUTF8(text));
     out.put('"');
@@ -71,7 +71,7 @@ final class Json {
   }
 
   /** Bigints and numerics are strings, because many JSON readers would round them. */
-  static ValueWriter writer(Type type, ZoneId zone) {
+  public static ValueWriter writer(Type type, ZoneId zone) {
     ValueWriter text = ValueWriter.text(type, zone);
     Kind kind = type.kind();
     if (kind == Kind.BOOL) {
@@ -81,6 +81,11 @@ final class Json {
     if (kind == Kind.INT2 || kind == Kind.INT4) {
       return text;
     }
+    return quoted(text);
+  }
+
+  /** Writes as a string what the other writes as text. */
+  public static ValueWriter quoted(ValueWriter text) {
     return (column, row, out) -> {
       out.put('"');
       int start = out.size();

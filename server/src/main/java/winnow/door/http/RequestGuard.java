@@ -12,9 +12,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.role.FailedLogins;
+import winnow.door.session.role.Login;
 import winnow.door.session.role.Roles;
 import winnow.door.session.role.Verifier;
 
@@ -55,14 +55,14 @@ final class RequestGuard {
     }
   }
 
-  Session.Login login(Exchange exchange) {
+  Login login(Exchange exchange) {
     String given = decode(exchange.header(HttpHeaderNames.AUTHORIZATION));
     int colon = given.indexOf(':');
     String user = colon <= 0 ? Roles.FIRST_ADMIN : given.substring(0, colon);
     boolean known =
         last != null && last.credentials().equals(given) && node.isCurrent(user, last.verifier());
     if (secure && !known) {
-      Session.Login login = node.challenge(user);
+      Login login = node.challenge(user);
       Verifier verifier = Objects.requireNonNull(login.proof());
       if (colon < 0 || !verifier.accepts(given.substring(colon + 1))) {
         // A browser asks without a password first.
@@ -76,8 +76,8 @@ final class RequestGuard {
       last = new Proof(given, verifier, login.unconfirmed());
     }
     return secure
-        ? new Session.Login(user, Objects.requireNonNull(last).verifier(), last.unconfirmed())
-        : new Session.Login(user, null);
+        ? new Login(user, Objects.requireNonNull(last).verifier(), last.unconfirmed())
+        : new Login(user, null);
   }
 
   private static String decode(String header) {

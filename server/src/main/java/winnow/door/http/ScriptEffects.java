@@ -2,8 +2,8 @@ package winnow.door.http;
 
 import java.util.ArrayList;
 import java.util.List;
-import winnow.door.session.SessionCalls;
 import winnow.door.session.syntax.Statement;
+import winnow.door.statement.SessionCalls;
 
 /** Follows a block's statements, to tell which of those that were confirmed came to nothing. */
 final class ScriptEffects {

@@ -11,10 +11,11 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.door.copy.RowFormat;
-import winnow.door.session.Notice;
 import winnow.door.session.Portal;
 import winnow.door.session.Result;
 import winnow.door.session.Session;
+import winnow.door.session.backend.TransactionStatus;
+import winnow.door.session.setting.Notice;
 import winnow.door.session.socket.Pipe;
 import winnow.door.session.syntax.Script;
 import winnow.door.session.syntax.Statement;
@@ -68,7 +69,7 @@ record ScriptRun(Session session, Exchange exchange, List<Notice> notices) {
   }
 
   private boolean inTransaction() {
-    return session.status() != Session.Status.IDLE;
+    return session.status() != TransactionStatus.IDLE;
   }
 
   private void requireNothingLeftOpen(ScriptEffects effects) {

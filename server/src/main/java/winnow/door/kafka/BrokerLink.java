@@ -1,7 +1,9 @@
 package winnow.door.kafka;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientUtils;
@@ -21,7 +23,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
-import winnow.door.session.definition.Subscription;
+import winnow.door.definition.KafkaConnection;
 
 /**
  * Asks brokers, one request at a time, through the network layer of Kafka's client. Its consumer
@@ -30,18 +32,29 @@ import winnow.door.session.definition.Subscription;
 final class BrokerLink implements AutoCloseable {
   private static final int CONNECT_MILLIS = 5_000;
   private static final int ANSWER_MILLIS = 40_000;
+  private static final int LONGEST_THROTTLE_MILLIS = 120_000;
   private static final int BACKOFF_MILLIS = 50;
   private static final Time TIME = Time.SYSTEM;
 
   private final KafkaBudget budget;
+  private final Consumer<Runnable> throttled;
   private final Metrics metrics = new Metrics();
   private final ApiVersions versions = new ApiVersions();
   private final NetworkClient client;
 
-  BrokerLink(Subscription subscription, KafkaBudget budget) {
+  BrokerLink(KafkaConnection connection, KafkaBudget budget) {
+    this(connection, budget, Runnable::run);
+  }
+
+  /**
+   * @param throttled runs each wait that a broker's quota asks for
+   */
+  BrokerLink(KafkaConnection connection, KafkaBudget budget, Consumer<Runnable> throttled) {
+    this.throttled = throttled;
     this.budget = budget;
-    LogContext log = new LogContext("[" + subscription + "] ");
-    var config = new ConsumerConfig(ConsumerSettings.of(subscription, subscription.brokers()));
+    LogContext log = new LogContext("[" + connection + "] ");
+    var config =
+        new ConsumerConfig(ClientSettings.ofConsumer(connection, connection.brokers(), "none"));
     Selector selector =
         new Selector(
             NetworkReceive.UNLIMITED,
@@ -94,7 +107,18 @@ final class BrokerLink implements AutoCloseable {
     return known.latestUsableVersion(request);
   }
 
+  /** Whether a request to one of these would first have to wait for its quota. */
+  boolean isThrottled(List<Node> brokers) {
+    long now = TIME.milliseconds();
+    return brokers.stream().anyMatch(broker -> client.throttleDelayMs(broker, now) > 0);
+  }
+
   private void connect(Node broker) throws IOException {
+    // A broker that enforces a quota has answered, and said how long to keep from asking again.
+    long throttledMillis = client.throttleDelayMs(broker, TIME.milliseconds());
+    if (throttledMillis > 0) {
+      throttled.accept(() -> TIME.sleep(Math.min(throttledMillis, LONGEST_THROTTLE_MILLIS)));
+    }
     try {
       if (!NetworkClientUtils.awaitReady(client, broker, TIME, CONNECT_MILLIS)) {
         throw new IOException("it takes too long");

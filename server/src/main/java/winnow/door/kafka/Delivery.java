@@ -6,15 +6,19 @@ import java.util.ArrayList;
 import java.util.List;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Column;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
+import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.door.copy.Target;
+import winnow.door.definition.Subscription;
 import winnow.door.message.ExpectedColumns;
 import winnow.door.message.FieldRows;
 import winnow.door.message.MessageFields;
 import winnow.door.session.Session;
-import winnow.door.session.definition.Subscription;
+import winnow.query.exec.vector.Streams;
 
 /**
  * Stores some messages: each one's rows if all of them are good, and otherwise the message itself.
@@ -82,10 +86,11 @@ final class Delivery {
         session.load(
             "MESSAGE",
             subscription.table(),
-            reader.columns(),
+            List.of(),
             target -> {
               try {
-                return checked(messages, session.withSpelling(target));
+                return withoutDropped(
+                    target.table(), checked(messages, session.withSpelling(target)));
               } catch (WinnowException error) {
                 // Neither a full node nor a registry that is away is the message's fault.
                 if (error.state().equals(SqlState.OUT_OF_MEMORY)
@@ -98,6 +103,21 @@ final class Delivery {
               }
             });
     return rows + leftOut > before ? "" : problem[0];
+  }
+
+  private static Batches withoutDropped(Table table, Batches rows) {
+    return Streams.map(
+        rows,
+        batch -> {
+          List<Column> columns = new ArrayList<>(batch.columns());
+          for (int at = 0; at < columns.size(); at++) {
+            Field field = table.fields().get(at);
+            if (field.isDropped()) {
+              columns.set(at, Column.allNull(field.type(), batch.rows()));
+            }
+          }
+          return new Batch(batch.rows(), columns);
+        });
   }
 
   /** A few bytes can make many wide rows. Too many to hold are read again once all have passed. */

@@ -3,20 +3,18 @@ package winnow.door.kafka;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import com.google.common.hash.Hashing;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Premise;
-import winnow.door.session.definition.Subscription;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.door.definition.Subscription;
+import winnow.door.sink.Rendezvous;
 
 /**
  * Work for a subscription, and which nodes do it. A node that is stalled says so in the ledger. It
@@ -40,17 +38,10 @@ enum Duty {
     return this == CONSUME ? subscription.enabled() : RejectedRetry.isDue(catalog, subscription);
   }
 
-  /** By rendezvous hashing, so that a node's coming or going moves only its own place. */
   List<Integer> nodes(Subscription subscription, LedgerState state) {
     int wanted = this == CONSUME ? subscription.consumers() : 1;
     List<Integer> candidates =
-        state.cluster().active().stream()
-            .filter(member -> member.up() && !member.restarting())
-            .map(Member::id)
-            .sorted(
-                Comparator.comparingLong(
-                    id ->
-                        Hashing.murmur3_128(id).hashUnencodedChars(subscription.group()).asLong()))
+        Rendezvous.nodes(state.cluster(), subscription.group()).stream()
             .limit((long) wanted + MAX_STAND_INS)
             .toList();
     Set<Integer> stalled = stalled(subscription, state.catalog());

@@ -17,8 +17,7 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.base.wire.ClusterLevel;
-import winnow.door.session.definition.Subscription;
+import winnow.door.definition.Subscription;
 
 /**
  * This node's place in a consumer group: its partitions, and how far each has been stored. Kafka's
@@ -75,7 +74,10 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     this.subscription = subscription;
     this.topic = topic;
     this.start = start;
-    consumer = new KafkaConsumer<>(ConsumerSettings.of(subscription, topic.addresses()));
+    consumer =
+        new KafkaConsumer<>(
+            ClientSettings.ofConsumer(
+                subscription.connection(), topic.addresses(), subscription.group()));
     consumer.subscribe(List.of(topic.name()), this);
   }
 
@@ -123,11 +125,10 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
     stored.forEach(
         (partition, at) -> {
-          // The short label cannot say that a position is early.
-          if (at.known && (!at.early || ClusterLevel.current() > ClusterLevel.FIRST)) {
+          if (at.known) {
             commits.put(
                 new TopicPartition(topic.name(), partition),
-                new OffsetAndMetadata(at.offset, at.epoch, label(at)));
+                new OffsetAndMetadata(at.offset, at.epoch, label(at.offset, at.early)));
           }
         });
     return commits;
@@ -158,10 +159,10 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     if (showsGapBeforeStart(partition, commit)) {
       return Position.of(commit.offset(), -1);
     }
-    boolean early = commit.metadata().equals(fullLabel(commit.offset(), true));
+    boolean early = commit.metadata().equals(label(commit.offset(), true));
+    // Level 1 and earlier releases wrote the short labels.
     List<String> ours =
-        List.of(
-            fullLabel(commit.offset(), early), topic.id().toString(), Uuid.ZERO_UUID.toString());
+        List.of(label(commit.offset(), early), topic.id().toString(), Uuid.ZERO_UUID.toString());
     return ours.contains(commit.metadata())
         ? new Position(commit.offset(), commit.leaderEpoch(), true, early)
         : start(partition);
@@ -178,15 +179,8 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
         && commit.offset() < start(partition).offset();
   }
 
-  /** A node of 0.6.0 knows only the topic's id as a label. */
-  private String label(Position at) {
-    return ClusterLevel.current() > ClusterLevel.FIRST
-        ? fullLabel(at.offset, at.early)
-        : topic.id().toString();
-  }
-
   /** It repeats the offset, in case a tool moves a commit and keeps its label. */
-  private String fullLabel(long offset, boolean early) {
+  private String label(long offset, boolean early) {
     return topic.id() + " at " + offset + (early ? " before start_time" : "");
   }
 

@@ -4,10 +4,10 @@ import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
 import winnow.cluster.ledger.Command;
-import winnow.door.session.definition.Subscription;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.door.definition.Subscription;
 
 /**
  * Brokers that have shown a topic's id. A broker's view never goes back, so another id that one of

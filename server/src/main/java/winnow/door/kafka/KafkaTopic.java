@@ -36,9 +36,9 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.definition.KafkaConnection;
+import winnow.door.definition.StartPoint;
 import winnow.door.kafka.GroupOffsets.Position;
-import winnow.door.session.definition.StartPoint;
-import winnow.door.session.definition.Subscription;
 
 /**
  * What the brokers said of a topic at one moment.
@@ -57,20 +57,20 @@ record KafkaTopic(
     long changes) {
   record Leader(Node broker, Optional<Integer> epoch) {}
 
-  /** Asks the brokers that were known, and then those that the subscription names. */
-  static KafkaTopic describe(BrokerLink link, Subscription subscription, List<Node> known)
+  /** Asks the brokers that were known, and then those that the connection names. */
+  static KafkaTopic describe(BrokerLink link, KafkaConnection connection, List<Node> known)
       throws IOException {
     List<Node> candidates = new ArrayList<>(known);
     Collections.shuffle(candidates);
     int unnamed = 0;
     for (String address :
-        Splitter.onPattern("[, ]").omitEmptyStrings().split(subscription.brokers())) {
+        Splitter.onPattern("[, ]").omitEmptyStrings().split(connection.brokers())) {
       candidates.add(new Node(--unnamed, Utils.getHost(address), Utils.getPort(address)));
     }
     IOException last = new IOException("no broker is named");
     for (Node broker : candidates) {
       try {
-        return askOne(link, broker, subscription.topic());
+        return askOne(link, broker, connection.topic());
       } catch (IOException failure) {
         last = failure;
       }

@@ -17,16 +17,16 @@ import winnow.door.copy.CopyReader;
 import winnow.door.copy.PointCheck;
 import winnow.door.copy.RowScanner;
 import winnow.door.copy.Target;
+import winnow.door.definition.Subscription;
 import winnow.door.message.FieldNode;
 import winnow.door.message.FieldRows;
 import winnow.door.message.Mapping;
 import winnow.door.message.MessageDecoder;
 import winnow.door.message.MessageFields;
-import winnow.door.session.definition.Subscription;
 
 /** Reads one subscription's messages as rows, on one thread. It keeps the schemas that it meets. */
 final class MessageRows {
-  private record Decoding(Table table, FieldNode root, MessageDecoder decoder) {}
+  private record Decoding(Table stored, FieldNode root, MessageDecoder decoder) {}
 
   private final Subscription subscription;
   private final ClientMemory memory;
@@ -51,33 +51,31 @@ final class MessageRows {
     plainCsv = subscription.format().isCsv() && mapping.isByName() && mapping.epoch() == null;
   }
 
-  /** Those of the target that {@link #read} needs; none for all. */
-  List<String> columns() {
-    return plainCsv ? subscription.columns() : List.of();
-  }
-
-  Batches read(List<KafkaMessage> messages, Target target, ZoneId zone) {
+  /** The rows also have the values of dropped columns. */
+  Batches read(List<KafkaMessage> messages, Target all, ZoneId zone) {
     points.forgetDoubt();
+    Target target = all.describedAs(Subscription.withDroppedColumns(all.table()));
     if (plainCsv) {
-      return new CopyReader(lines(messages)::read, mapping.applyTo(target), csv, zone, memory)
-          .checking(points);
+      Target listed = mapping.applyTo(target.withColumns(subscription.columns()));
+      return new CopyReader(lines(messages)::read, listed, csv, zone, memory).checking(points);
     }
-    if (decoding == null || !decoding.table.equals(target.table())) {
+    if (decoding == null || !decoding.stored.equals(all.table())) {
       FieldNode root = FieldNode.root(mapping, target.table());
       // A column that was added later must break no producer, but one that was renamed has lost its
       // field.
       if (subscription.columns().stream().allMatch(name -> target.table().indexOf(name) >= 0)) {
         root.expected().keepOnly(subscription.columns()::contains);
       }
+      root.expected().keepOnly(name -> all.table().indexOf(name) >= 0);
       if (subscription.predatesStrictness()) {
         root.expected().waitIfUnfed();
       }
       decoding =
           new Decoding(
-              target.table(), root, subscription.format().decoder(root, subscription.columns()));
+              all.table(), root, subscription.format().decoder(root, subscription.columns()));
     }
     return new FieldRows(
-            new MessageFields(messages, decoding.decoder, decoding.root, decoding.table),
+            new MessageFields(messages, decoding.decoder, decoding.root, target.table()),
             decoding.root,
             target,
             zone)

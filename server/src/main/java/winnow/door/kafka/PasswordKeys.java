@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -30,22 +31,26 @@ import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.Storage;
+import winnow.cluster.ledger.catalog.OldCatalog;
 import winnow.cluster.ledger.catalog.StoredSubscription;
-import winnow.cluster.ledger.old.OldCatalog;
 import winnow.cluster.overlay.ZoneRule;
-import winnow.door.session.definition.Subscription;
+import winnow.door.bucket.SecretKeeper;
+import winnow.door.definition.SinkDefinitions;
+import winnow.door.definition.Subscription;
 
 /**
- * Keeps Kafka's passwords out of the ledger, whose log and snapshots outlive a subscription. The
- * ledger gets a password encrypted under a key of its own. The key is a file on every node, which
- * each deletes when the subscription is dropped. Releases up to 0.3.0 stored passwords in clear:
- * the leader seals those, and every voter then drops the files that have them.
+ * Keeps Kafka's passwords and the bucket's keys out of the ledger, whose log and snapshots outlive
+ * their use. The ledger gets a password encrypted under a key of its own. The key is a file on
+ * every node, which each deletes when the subscription or sink is dropped or the storage replaced.
+ * Releases up to 0.3.0 stored passwords in clear: the leader seals those, and every voter then
+ * drops the files that have them.
  */
-final class PasswordKeys {
+final class PasswordKeys implements SecretKeeper {
   private static final String FOLDER = "kafka-keys";
   private static final String PLAIN = StoredSubscription.CLEAR_PASSWORD;
   private static final Envelope<byte[]> FORMAT = new Envelope<>("password key", 1, byte[].class);
@@ -80,6 +85,11 @@ final class PasswordKeys {
   void start() {
     host.network().serve(Keep.class, loop, (_, keep) -> done(write(keep.name, keep.key)));
     host.network().serve(Fetch.class, loop, (_, fetch) -> done(read(fetch.name)));
+    host.network()
+        .serve(
+            SinkDefinitions.SealSecret.class,
+            Runnable::run,
+            (_, asked) -> CompletableFuture.supplyAsync(() -> seal(asked.secret()), OWN_THREAD));
     loop.every(TEND_MILLIS, this::tend);
     ledger.expunge(
         OldCatalog.SUBSCRIPTIONS,
@@ -109,23 +119,29 @@ final class PasswordKeys {
     if (password.isEmpty()) {
       return subscription;
     }
+    Storage.Keys sealed = seal(password);
+    return subscription
+        .with(option, null)
+        .with(option + Subscription.KEY_NAME, sealed.keyName())
+        .with(option + Subscription.SEALED, sealed.sealed());
+  }
+
+  @Override
+  public Storage.Keys seal(String secret) {
     byte[] key = new byte[KEY_BYTES];
     new SecureRandom().nextBytes(key);
     Keep keep = new Keep(UUID.randomUUID().toString(), key);
     Cluster cluster = ledger.state().cluster();
     Map<Integer, CompletableFuture<Boolean>> kept =
         Maps.toMap(
-            Iterables.limit(sources(cluster), cluster.wantedVoters()),
+            Iterables.limit(sources(cluster), cluster.leastVoters()),
             node -> host.network().call(node, keep, CALL_MILLIS).exceptionally(_ -> false));
     if (!ZoneRule.of(cluster).isSafeOn(Maps.filterValues(kept, WinnowException::await).keySet())) {
       throw new WinnowException(
           SqlState.UNAVAILABLE, "too few nodes can keep the password", "Try again.");
     }
-    byte[] sealed = crypt(Cipher.ENCRYPT_MODE, key, password.getBytes(UTF_8));
-    return subscription
-        .with(option, null)
-        .with(option + Subscription.KEY_NAME, keep.name)
-        .with(option + Subscription.SEALED, Base64.getEncoder().encodeToString(sealed));
+    byte[] sealed = crypt(Cipher.ENCRYPT_MODE, key, secret.getBytes(UTF_8));
+    return new Storage.Keys(keep.name, Base64.getEncoder().encodeToString(sealed));
   }
 
   private Subscription unsealOption(Subscription subscription, String option) {
@@ -133,20 +149,26 @@ final class PasswordKeys {
     if (name.isEmpty()) {
       return subscription;
     }
-    byte[] key = WinnowException.await(find(name, sources(ledger.state().cluster()), 0));
-    byte[] sealed =
-        Base64.getDecoder().decode(subscription.option(option + Subscription.SEALED, ""));
-    return subscription.with(option, new String(crypt(Cipher.DECRYPT_MODE, key, sealed), UTF_8));
+    String sealed = subscription.option(option + Subscription.SEALED, "");
+    return subscription.with(option, unseal(new Storage.Keys(name, sealed)));
+  }
+
+  @Override
+  public String unseal(Storage.Keys sealed) {
+    byte[] key =
+        WinnowException.await(find(sealed.keyName(), sources(ledger.state().cluster()), 0));
+    byte[] text = Base64.getDecoder().decode(sealed.sealed());
+    return new String(crypt(Cipher.DECRYPT_MODE, key, text), UTF_8);
   }
 
   /** Hears of every change, since a subscription may come and go between two rounds of tending. */
-  void follow(Catalog catalog) {
-    loop.execute(() -> settled.addAll(wanted(catalog)));
+  void follow(LedgerState state) {
+    loop.execute(() -> settled.addAll(wanted(state)));
   }
 
   /** Fetches the keys that this node lacks, and deletes those of dropped subscriptions. */
   private void tend() {
-    Set<String> wanted = wanted(ledger.state().catalog());
+    Set<String> wanted = wanted(ledger.state());
     if (tending) {
       return;
     }
@@ -169,7 +191,7 @@ final class PasswordKeys {
     }
     if (!wanted.containsAll(settled)) {
       // A node that has just started may not know of the newest subscriptions.
-      work.add(ledger.read().thenAcceptAsync(now -> forgetAllBut(wanted(now.catalog())), loop));
+      work.add(ledger.read().thenAcceptAsync(now -> forgetAllBut(wanted(now)), loop));
     }
     tending = true;
     Callbacks.on(
@@ -195,12 +217,23 @@ final class PasswordKeys {
     }
   }
 
-  private static Set<String> wanted(Catalog catalog) {
-    return Subscription.all(catalog).stream()
-        .flatMap(
-            each ->
-                Subscription.PASSWORDS.stream()
-                    .map(option -> each.option(option + Subscription.KEY_NAME, "")))
+  private static Set<String> wanted(LedgerState state) {
+    Stream<String> ofSubscriptions =
+        Subscription.all(state.catalog()).stream()
+            .flatMap(
+                each ->
+                    Subscription.PASSWORDS.stream()
+                        .map(option -> each.option(option + Subscription.KEY_NAME, "")));
+    Stream<String> ofStorage =
+        Stream.ofNullable(state.storage())
+            .flatMap(storage -> Stream.of(storage, storage.coldSource()))
+            .flatMap(storage -> Stream.ofNullable(storage.keys()))
+            .map(Storage.Keys::keyName);
+    Stream<String> ofSinks =
+        state.sinks().values().stream()
+            .flatMap(sink -> sink.settings().passwords().values().stream())
+            .map(Storage.Keys::keyName);
+    return Stream.concat(Stream.concat(ofSubscriptions, ofSinks), ofStorage)
         .filter(name -> !name.isEmpty())
         .collect(Collectors.toSet());
   }

@@ -19,19 +19,19 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.base.value.Identifiers;
 import winnow.base.value.ValueWriter;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.door.copy.OpenRows;
 import winnow.door.copy.Target;
+import winnow.door.definition.RejectionTables;
+import winnow.door.definition.Subscription;
 import winnow.door.session.Argument;
 import winnow.door.session.Portal;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
-import winnow.door.session.definition.RejectionTables;
-import winnow.door.session.definition.Subscription;
 import winnow.door.session.syntax.Statement;
-import winnow.query.engine.QueryEngine;
+import winnow.query.coordination.QueryContext;
 
 /**
  * One RETRY REJECTED: reads the messages in {@code NAME_rejected} again. Each one's outcome goes to
@@ -80,7 +80,7 @@ final class RejectedRetry {
     long stored = 0;
     try (Session reader =
         subscription.open(
-            sessions, Map.of("winnow.fresh", "on", QueryEngine.CHECK_POSITIONS, "off"))) {
+            sessions, Map.of("winnow.fresh", "on", QueryContext.CHECK_POSITIONS, "off"))) {
       Portal[] waiting = new Portal[1];
       @Nullable Batch[] next = new Batch[1];
       read(

@@ -27,15 +27,14 @@ import winnow.base.row.Type;
 import winnow.base.value.Identifiers;
 import winnow.base.value.Times;
 import winnow.base.value.ValueWriter;
-import winnow.base.wire.ClusterLevel;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.door.copy.OpenRows;
 import winnow.door.copy.Target;
+import winnow.door.definition.RejectionTables;
+import winnow.door.definition.Subscription;
 import winnow.door.session.Argument;
 import winnow.door.session.Portal;
 import winnow.door.session.Session;
-import winnow.door.session.definition.RejectionTables;
-import winnow.door.session.definition.Subscription;
 import winnow.door.session.syntax.Statement;
 
 /**
@@ -121,15 +120,7 @@ final class Rejections {
         .toList();
   }
 
-  /**
-   * A retry by 0.6.0 takes a row's key for the message's own time and place. While that release may
-   * run, only rows without a value are moved, since no retry reads them. A closing refuses the
-   * rest.
-   */
   private Row atFirstOpenKey(KafkaMessage message) {
-    if (message.value() != null && ClusterLevel.current() <= ClusterLevel.FIRST) {
-      return new Row(message, ownKey(message));
-    }
     Target into = into();
     return new Row(
         message,

@@ -15,10 +15,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.door.definition.Subscription;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
-import winnow.door.session.definition.Subscription;
 
 /**
  * One node's consumer of one subscription. Offsets are committed only after the rows are
@@ -31,6 +31,7 @@ final class Subscriber {
   private static final long LONGEST_PAUSE_MILLIS = 10_000;
   private static final long TROUBLE_PAUSE_MILLIS = 200;
   private static final long TROUBLE_PATIENCE_MILLIS = 30_000;
+  private static final long QUOTA_PAUSE_MILLIS = 50;
   private static final long LOOK_MILLIS = 5_000;
 
   private interface Work {
@@ -175,8 +176,8 @@ final class Subscriber {
   private void consume(Subscription withPassword, Session session, MessageRows rows)
       throws IOException {
     Consumer<List<KafkaMessage>> store = some -> store(session, rows, some);
-    try (BrokerLink link = new BrokerLink(withPassword, budget)) {
-      KafkaTopic topic = KafkaTopic.describe(link, subscription, List.of());
+    try (BrokerLink link = new BrokerLink(withPassword.connection(), budget, progress::untimed)) {
+      KafkaTopic topic = KafkaTopic.describe(link, subscription.connection(), List.of());
       Catalog catalog = WinnowException.await(sessions.ledger().read()).catalog();
       TopicStart known = TopicStart.of(catalog, subscription);
       InformedBrokers informed = InformedBrokers.of(catalog, subscription);
@@ -205,8 +206,9 @@ final class Subscriber {
           progress.endRound(trouble.isEmpty() && group.hasJoined());
           long now = host.nowMillis();
           if (trouble.isEmpty()) {
-            soundMillis = now;
             status = reader.status();
+            awaitQuota(link, topic, group);
+            soundMillis = host.nowMillis();
           } else if (now - soundMillis > TROUBLE_PATIENCE_MILLIS
               || (replaceable && reader.missedLeader() && progress.staysStalled())) {
             // Another node may reach what this one cannot, and needs the time to show it.
@@ -227,10 +229,19 @@ final class Subscriber {
     }
   }
 
+  /** Takes part in the group meanwhile, since no member can join until all others have polled. */
+  private void awaitQuota(BrokerLink link, KafkaTopic topic, GroupOffsets group) {
+    while (stopped.getCount() > 0 && link.isThrottled(topic.brokers())) {
+      pause(QUOTA_PAUSE_MILLIS);
+      group.poll();
+      progress.endRound(group.hasJoined());
+    }
+  }
+
   private KafkaTopic look(BrokerLink link, KafkaTopic before, boolean atSettings)
       throws IOException {
     try (budget) {
-      KafkaTopic topic = KafkaTopic.describe(link, subscription, before.brokers());
+      KafkaTopic topic = KafkaTopic.describe(link, subscription.connection(), before.brokers());
       if (atSettings) {
         topic.requireUncompacted(link);
       }

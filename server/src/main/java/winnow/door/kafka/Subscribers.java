@@ -14,13 +14,14 @@ import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.MemoryPool;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.StoredSubscription;
+import winnow.door.bucket.SecretKeeper;
+import winnow.door.definition.Subscription;
 import winnow.door.session.Sessions;
-import winnow.door.session.definition.Subscription;
 
 /**
  * Runs a consumer on this node for each subscription that the node is chosen for. Kafka's consumer
@@ -83,6 +84,11 @@ public final class Subscribers {
     loop.every(WATCH_MILLIS, this::watch);
   }
 
+  /** It works once this has been started. */
+  public SecretKeeper secrets() {
+    return keys;
+  }
+
   public List<Status> statuses(LedgerState state) {
     return Subscription.all(state.catalog()).stream()
         .map(
@@ -126,7 +132,7 @@ public final class Subscribers {
     if (same) {
       return;
     }
-    keys.follow(state.catalog());
+    keys.follow(state);
     List<Job> wanted = jobs(state);
     running.forEach(
         (job, subscriber) -> {

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.door.session.definition.Subscription;
+import winnow.door.definition.Subscription;
 
 /**
  * The look at a topic that CREATE SUBSCRIPTION takes. If no broker answers in time, the consumers
@@ -42,8 +42,8 @@ final class TopicCheck {
 
   private static Subscription withStart(Subscription subscription, MemoryPool pool) {
     try (KafkaBudget budget = new KafkaBudget(pool);
-        BrokerLink link = new BrokerLink(subscription, budget)) {
-      KafkaTopic topic = KafkaTopic.describe(link, subscription, List.of());
+        BrokerLink link = new BrokerLink(subscription.connection(), budget)) {
+      KafkaTopic topic = KafkaTopic.describe(link, subscription.connection(), List.of());
       if (!subscription.startPoint().isEarliest()) {
         topic = topic.newest(link);
       }

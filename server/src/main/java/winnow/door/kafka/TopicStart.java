@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand.SetProperty;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Premise;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.door.definition.StartPoint;
+import winnow.door.definition.Subscription;
 import winnow.door.kafka.GroupOffsets.Position;
-import winnow.door.session.definition.StartPoint;
-import winnow.door.session.definition.Subscription;
 
 /**
  * Which topic a subscription reads, and where it was to begin. Kafka's committed offsets cannot say

@@ -229,14 +229,13 @@ public final class AvroFields implements MessageDecoder {
   private Step bytes(Schema schema, FieldNode field) {
     int fixed = schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : -1;
     Held held = schema.getType() == Schema.Type.STRING ? Held.TEXT : Held.BYTES;
-    int scale =
-        schema.getLogicalType() instanceof LogicalTypes.Decimal decimal ? decimal.getScale() : -1;
+    Integer scale = held == Held.BYTES ? scaleOf(schema) : null;
     return (in, into) -> {
       int length = fixed < 0 ? length(in) : fixed;
       if (!field.takesValue() && length > shortValue.length) {
         in.skipFixed(length);
         into.end(field, held);
-      } else if (scale < 0) {
+      } else if (scale == null) {
         into.put(field, take(in, length), 0, length, held);
       } else if (length == 0 && field.takesValue()) {
         throw misfit("the decimal " + field.path + " has no digits");
@@ -244,6 +243,20 @@ public final class AvroFields implements MessageDecoder {
         into.putDecimal(field, take(in, length), length, scale);
       }
     };
+  }
+
+  /**
+   * Null unless it is a decimal. Avro's library drops one whose scale is negative or above its
+   * precision, as Kafka Connect writes for numbers that have no declared scale.
+   */
+  private static @Nullable Integer scaleOf(Schema schema) {
+    if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
+      return decimal.getScale();
+    }
+    return "decimal".equals(schema.getProp("logicalType"))
+            && schema.getObjectProp("scale") instanceof Integer scale
+        ? scale
+        : null;
   }
 
   private static int length(Decoder in) throws IOException {

@@ -15,7 +15,7 @@ public final class ColumnNames {
 
   public ColumnNames(Table table) {
     this.table = table;
-    for (int column = 0; column < table.fields().size(); column++) {
+    for (int column : table.columnsInUse()) {
       byLetters.merge(letters(table.fields().get(column).name()), column, (_, _) -> -1);
     }
     byLetters.remove("");

@@ -1,16 +1,19 @@
 package winnow.door.message;
 
 import com.google.common.primitives.Ints;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -62,6 +65,9 @@ public final class FieldNode {
   /** In the root, that of the table's key. */
   TimeSpelling keyTimes = TimeSpelling.FULL;
 
+  /** In the root of a table's rows, if the map has {@code $deleted}. */
+  @Nullable Deletions deletions;
+
   private List<Integer> keySlots = List.of();
   private final ExpectedColumns expected;
   private ToIntFunction<String> slotByName = _ -> -1;
@@ -101,12 +107,58 @@ public final class FieldNode {
     root.keyTimes = TimeSpelling.of(table);
     FieldNode rest = root.at(mapping.rest());
     rest.hasTable = true;
-    for (int slot = 0; slot < table.fields().size(); slot++) {
+    for (int slot : table.columnsInUse()) {
       if (!rest.mappedSlots.contains(slot)) {
         root.expected.add(slot, table.fields().get(slot).name());
       }
     }
+    if (root.outside.containsKey(FieldPath.DELETED)) {
+      root.deletions = root.readBefore(table, rest);
+    }
     return root;
+  }
+
+  /** Wants of {@code before} what the map wants of {@code after}. */
+  private Deletions readBefore(Table table, FieldNode rest) {
+    int width = table.fields().size();
+    Map<Integer, FieldPath> mapped = new HashMap<>();
+    mapping.columns().forEach((name, field) -> mapped.put(rest.slotByName.applyAsInt(name), field));
+    Deletions.requireKept(mapping, table, mapped);
+    List<Integer> fromAfter = new ArrayList<>();
+    for (int slot = 0; slot < width; slot++) {
+      FieldPath field = mapped.get(slot);
+      if (field == null ? !mapping.rest().isEmpty() : Deletions.isInAfter(field)) {
+        fromAfter.add(slot);
+        if (field != null) {
+          inBefore(field.names()).addSlot(width + slot);
+        }
+      }
+    }
+    if (!mapping.rest().isEmpty()) {
+      FieldNode before = inBefore(mapping.rest());
+      before.isObject = true;
+      before.hasTable = true;
+      before.slotByName =
+          name -> {
+            int slot = rest.slotByName.applyAsInt(name);
+            return slot < 0 || mapped.containsKey(slot) ? -1 : width + slot;
+          };
+      before.children.forEach(before::matchByName);
+    }
+    Deletions deletions = new Deletions(width, fromAfter);
+    add(Deletions.OPERATION).addSlot(deletions.operation());
+    keySlots = Stream.concat(keySlots.stream(), keySlots.stream().map(at -> width + at)).toList();
+    return deletions;
+  }
+
+  private FieldNode inBefore(List<String> inAfter) {
+    List<String> names = new ArrayList<>(inAfter);
+    names.set(0, Deletions.BEFORE);
+    return add(new FieldPath(names, false));
+  }
+
+  private void addSlot(int slot) {
+    slots = Ints.concat(slots, new int[] {slot});
   }
 
   /** The node of a whole row. {@code slotOf} gives the slot of a column's name, or -1. */
@@ -128,7 +180,7 @@ public final class FieldNode {
               }
               Mapping.require(mapped.add(slot), "the map names " + column + " twice");
               FieldNode node = root.add(field);
-              node.slots = Ints.concat(node.slots, new int[] {slot});
+              node.addSlot(slot);
               if (node.depthInRest == 1
                   && field.names().getLast().equals(column)
                   && mapping.optional().contains(field)) {
@@ -174,7 +226,7 @@ public final class FieldNode {
     boolean byName =
         !mappedSlots.contains(slot) || (optionalSlots.contains(slot) && !child.isWanted());
     if (slot >= 0 && byName) {
-      child.slots = Ints.concat(child.slots, new int[] {slot});
+      child.addSlot(slot);
       child.unknown = false;
     }
   }
@@ -231,6 +283,13 @@ public final class FieldNode {
   /** Those of the whole tree. */
   public ExpectedColumns expected() {
     return expected;
+  }
+
+  /**
+   * In the root, the node of one of the map's {@linkplain FieldPath#isComputed computed} fields.
+   */
+  public FieldNode computed(FieldPath field) {
+    return Objects.requireNonNull(outside.get(field));
   }
 
   /** The field that these names lead to. */

@@ -104,6 +104,7 @@ public final class FieldRows implements Batches {
     try {
       boolean found = source.next(values);
       if (found) {
+        values.complete();
         values.requireFields();
       }
 
@@ -136,6 +137,11 @@ public final class FieldRows implements Batches {
       if (!values.held(slot).isNull()) {
         addValue(slot, open.columns[slot]);
         bytes += values.to(slot) - values.from(slot);
+      }
+    }
+    for (int slot : target.defaults().positions()) {
+      if (!values.hasFieldFor(slot)) {
+        target.defaults().addTo(open.columns[slot], slot);
       }
     }
     open.endRow(bytes);

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
@@ -108,6 +109,9 @@ public final class FieldValues {
     rejectsNulls = mapping.unknownFields() == Mapping.UnknownFields.REJECT;
     decimalStrings = mapping.decimalStrings();
     found = new FoundFields(mapping);
+    Mapping.require(
+        root.deletions != null || !root.outside.containsKey(FieldPath.DELETED),
+        "$deleted needs a table that exists");
   }
 
   public void clear() {
@@ -147,7 +151,7 @@ public final class FieldValues {
     }
   }
 
-  boolean hasFieldFor(int slot) {
+  public boolean hasFieldFor(int slot) {
     return held(slot) != Held.NOTHING || declared.get(slot);
   }
 
@@ -317,6 +321,42 @@ public final class FieldValues {
     }
     ValueText.decimal(unscaled, length, scale, text);
     end(field, Held.DECIMAL);
+  }
+
+  /** Adds what the map itself gives, once a reader has given all of a row. */
+  public void complete() {
+    if (root.outside.isEmpty()) {
+      return;
+    }
+    boolean deleted = root.deletions != null && takeIfDeleted(root.deletions);
+    root.outside.forEach(
+        (field, node) -> {
+          if (field.isComputed()) {
+            putText(node, Objects.requireNonNullElse(field.constant(), String.valueOf(deleted)));
+          }
+        });
+  }
+
+  private boolean takeIfDeleted(Deletions deletions) {
+    int operation = deletions.operation();
+    if (held(operation).isNull() && isKept()) {
+      throw invalid("the row has no field op, which $deleted needs");
+    }
+    byte[] delete = Deletions.DELETE.getBytes(UTF_8);
+    boolean deleted =
+        !held(operation).isNull()
+            && Arrays.equals(bytes(), from(operation), to(operation), delete, 0, delete.length);
+    for (int slot : deleted ? deletions.fromAfter() : List.<Integer>of()) {
+      int before = deletions.width() + slot;
+      held[slot] = held[before];
+      spans[slot] = spans[before];
+      paths[slot] = paths[before];
+    }
+    if (width > deletions.width()) {
+      Arrays.fill(held, deletions.width(), width, Held.NOTHING);
+      width = deletions.width();
+    }
+    return deleted;
   }
 
   /** Whether the row meets the mapping's conditions. */

@@ -95,6 +95,7 @@ public record Mapping(
           .add(FieldPath.unmarked(pair.group(2)));
     }
     require(where.size() <= Long.SIZE, "where tests at most " + Long.SIZE + " fields");
+    where.keySet().forEach(field -> require(!field.isComputed(), "where cannot test " + field));
     String epoch = options.get("epoch");
     List<String> restNames =
         rest == null ? List.of() : rest.names().stream().filter(name -> !name.equals("*")).toList();
@@ -189,7 +190,11 @@ public record Mapping(
 
   /** For rows that are no Kafka messages. */
   public void requireOnlyValues() {
-    fields().forEach(field -> require(!field.outside(), "only a Kafka message has " + field));
+    fields()
+        .forEach(
+            field ->
+                require(
+                    !field.outside() || field.isComputed(), "only a Kafka message has " + field));
   }
 
   static void require(boolean condition, String problem) {

@@ -42,7 +42,9 @@ public final class MessageFields implements FieldReader {
     }
     if (!root.outside.isEmpty()) {
       for (Map.Entry<FieldPath, FieldNode> field : root.outside.entrySet()) {
-        add(message, field.getKey().names(), field.getValue(), into);
+        if (!field.getKey().isComputed()) {
+          add(message, field.getKey().names(), field.getValue(), into);
+        }
       }
     }
     if (message.value() == null && into.isKept()) {

@@ -10,7 +10,7 @@ import org.apache.avro.Schema;
 import winnow.base.row.Table;
 import winnow.door.copy.CopyOptions;
 
-/** How a subscription's options say that its messages are written. */
+/** How a subscription's or a sink's options say that its messages are written. */
 public record MessageFormat(Map<String, String> options) {
   /** Its options, and the form of each one's value. */
   public static final Map<String, String> OPTIONS =
@@ -54,27 +54,32 @@ public record MessageFormat(Map<String, String> options) {
     Mapping.require(
         !has("message") || (name().equals("protobuf") && has("schema")),
         "message goes with a Protobuf schema");
+    checkRegistryLogin();
+    csvOptions();
+    decoder(FieldNode.root(mapping, table), csvColumns);
+  }
+
+  public void checkRegistryLogin() {
     Mapping.require(
         has("registry_username") == has("registry_password"),
         "registry_username and registry_password go together");
     Mapping.require(
         has("registry") || !(has("registry_username") || has("registry_ca_certificate")),
         "the option registry is missing");
-    csvOptions();
-    decoder(FieldNode.root(mapping, table), csvColumns);
+  }
+
+  public SchemaRegistry registry() {
+    return new SchemaRegistry(
+        option("registry"),
+        option("registry_username"),
+        option("registry_password"),
+        option("registry_ca_certificate"));
   }
 
   /** For one thread. {@code csvColumns} name the values of a CSV line. */
   public MessageDecoder decoder(FieldNode root, List<String> csvColumns) {
     if (has("registry")) {
-      return new RegisteredSchemas(
-          new SchemaRegistry(
-              option("registry"),
-              option("registry_username"),
-              option("registry_password"),
-              option("registry_ca_certificate")),
-          name(),
-          root);
+      return new RegisteredSchemas(registry(), name(), root);
     }
     return switch (name()) {
       case "csv" -> new CsvFields(csvOptions(), csvColumns, root);

@@ -168,14 +168,38 @@ public final class SchemaRegistry {
         "the schema has over " + MAX_SCHEMA_CHARACTERS + " characters");
   }
 
-  private JsonNode get(String path, String what) {
-    HttpResponse<byte[]> response = send(path, what);
-    JsonNode answer;
+  /** The id of an Avro schema, which becomes a version of the subject unless it is one. */
+  public int register(String subject, String schema) {
+    String what = "an id for the schema of " + subject;
+    String body = new ObjectMapper().createObjectNode().put("schema", schema).toString();
+    HttpResponse<byte[]> response =
+        send(
+            request(
+                    "/subjects/"
+                        + UrlEscapers.urlPathSegmentEscaper().escape(subject)
+                        + "/versions")
+                .header("Content-Type", "application/vnd.schemaregistry.v1+json")
+                .POST(HttpRequest.BodyPublishers.ofString(body)),
+            what);
+    JsonNode answer = json(response, what);
+    if (response.statusCode() != 200 || !answer.path("id").isInt()) {
+      throw unavailable(
+          what, "status " + response.statusCode() + " " + answer.path("message").asText());
+    }
+    return answer.path("id").asInt();
+  }
+
+  private JsonNode json(HttpResponse<byte[]> response, String what) {
     try {
-      answer = new ObjectMapper().readTree(response.body());
+      return new ObjectMapper().readTree(response.body());
     } catch (IOException notJson) {
       throw unavailable(what, "status " + response.statusCode() + ", without JSON");
     }
+  }
+
+  private JsonNode get(String path, String what) {
+    HttpResponse<byte[]> response = send(request(path), what);
+    JsonNode answer = json(response, what);
     if (response.statusCode() == 200 && answer.path("schema").isTextual()) {
       return answer;
     }
@@ -184,7 +208,7 @@ public final class SchemaRegistry {
         : unavailable(what, "status " + response.statusCode());
   }
 
-  private HttpResponse<byte[]> send(String path, String what) {
+  private HttpRequest.Builder request(String path) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
             .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
@@ -194,6 +218,10 @@ public final class SchemaRegistry {
           "Basic "
               + Base64.getEncoder().encodeToString((username + ":" + password).getBytes(UTF_8)));
     }
+    return request;
+  }
+
+  private HttpResponse<byte[]> send(HttpRequest.Builder request, String what) {
     HttpClient.Builder settings = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     HttpClient client = (tls == null ? settings : settings.sslContext(tls)).build();
     try {

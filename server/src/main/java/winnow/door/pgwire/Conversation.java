@@ -9,8 +9,9 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.door.session.Portal;
 import winnow.door.session.Session;
-import winnow.door.session.Variable;
 import winnow.door.session.backend.Backend;
+import winnow.door.session.backend.TransactionStatus;
+import winnow.door.session.setting.Variable;
 import winnow.door.session.socket.Pipe;
 import winnow.door.session.syntax.Script;
 import winnow.door.session.syntax.Statement;
@@ -192,6 +193,6 @@ final class Conversation {
     noteIfNothingQueued();
     backend.idle();
     out.ready(session.status());
-    pipe.setResting(session.status() == Session.Status.IDLE);
+    pipe.setResting(session.status() == TransactionStatus.IDLE);
   }
 }

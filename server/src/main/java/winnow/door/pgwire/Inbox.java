@@ -10,14 +10,15 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
 import winnow.door.copy.ClientMemory;
 import winnow.door.session.Sessions;
-import winnow.door.session.Spool;
 import winnow.door.session.socket.Pipe;
+import winnow.door.session.spool.Spool;
 
 /** Cuts a client's bytes into messages. A canceled wait loses no byte, so the framing survives. */
 final class Inbox implements AutoCloseable {
   /** A message up to this long is not counted against the node's memory. */
   static final int SMALL_BYTES = 16 << 10;
 
+  private static final long IN_THE_WAY_MILLIS = 1000;
   private static final int MAX_STARTUP_BYTES = 10_000;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
@@ -119,16 +120,38 @@ final class Inbox implements AutoCloseable {
     if (length > SMALL_BYTES) {
       claim = node.memory().waiting().claim(0);
       if (!claim.tryResize(length)) {
-        if (node.canSpareDisk(length)) {
-          return spooledBody(length);
-        }
-        // The last of the disk is for rows, which cannot wait while they hold memory.
-        claim = node.memory().statements().claim(0);
-        claim.resize(length);
+        return node.canSpareDisk(length) ? spooledBody(length) : unspooledBody(length);
       }
     }
     byte[] bytes = new byte[length];
     fill(bytes, length);
+    return new Body(bytes, 0, length);
+  }
+
+  /**
+   * The last of the disk is for rows, which cannot wait while they hold memory. So this takes
+   * memory that others wait for, and a sender that stalls loses it.
+   */
+  private Body unspooledBody(int length) {
+    MemoryPool pool = node.memory().statements();
+    claim = pool.claim(0);
+    claim.resize(length);
+    byte[] bytes = new byte[length];
+    while (unread > 0) {
+      beforeWaiting.run();
+      for (long silent = 0;
+          buffer == null && !pipe.awaitNews(IN_THE_WAY_MILLIS);
+          silent += IN_THE_WAY_MILLIS) {
+        if (pool.isAwaited() || silent >= pipe.stallMillis()) {
+          releaseBody();
+          throw new WinnowException(
+              SqlState.OUT_OF_MEMORY,
+              "the statement stopped arriving, and its memory is needed",
+              "Send it again, or use another node. This one's disk is nearly full.");
+        }
+      }
+      read(bytes, length - unread, unread);
+    }
     return new Body(bytes, 0, length);
   }
 

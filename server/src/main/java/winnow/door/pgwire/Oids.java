@@ -138,7 +138,7 @@ final class Oids {
   }
 
   static int modifier(Type type) {
-    if (type.precision() == Type.ANY) {
+    if (type.precision() == Type.ANY || type.element() != null) {
       return -1;
     }
     if (type.kind() != Kind.NUMERIC) {

@@ -10,10 +10,10 @@ import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
-import winnow.door.session.Notice;
 import winnow.door.session.RowPrinting;
-import winnow.door.session.Session;
 import winnow.door.session.SessionQuery;
+import winnow.door.session.backend.TransactionStatus;
+import winnow.door.session.setting.Notice;
 import winnow.door.session.socket.Pipe;
 
 /** The messages for a client. They are sent when it waits for them, or when there are many. */
@@ -177,7 +177,7 @@ final class Outbox {
     whole = sink.size();
   }
 
-  void ready(Session.Status status) {
+  void ready(TransactionStatus status) {
     begin('Z')
         .put(
             switch (status) {

@@ -19,6 +19,7 @@ import winnow.base.value.ByteSink;
 import winnow.door.session.Session;
 import winnow.door.session.Sessions;
 import winnow.door.session.role.FailedLogins;
+import winnow.door.session.role.Login;
 import winnow.door.session.role.Roles;
 import winnow.door.session.socket.Pipe;
 
@@ -72,7 +73,7 @@ final class Startup {
     String user = take(settings, "user", Roles.FIRST_ADMIN);
     String database = take(settings, "database", "winnow");
     addOptions(take(settings, "options", ""), settings);
-    Session.Login login = tls == null ? new Session.Login(user, null) : authenticate(user);
+    Login login = tls == null ? new Login(user, null) : authenticate(user);
     // Clients that are given no database ask for the one named after the user.
     if (!Set.of("winnow", "postgres").contains(database) && !database.equals(user)) {
       throw new WinnowException(
@@ -80,7 +81,7 @@ final class Startup {
           "database \"" + database + "\" does not exist",
           "The database is called winnow.");
     }
-    pipe.admit();
+    pipe.admit(login.isAdminIn(node.ledger().state().catalog()));
     out.authentication(0, "");
     return node.open(login, settings, out::notice);
   }
@@ -152,7 +153,7 @@ final class Startup {
     }
   }
 
-  private Session.Login authenticate(String user) {
+  private Login authenticate(String user) {
     if (encryption == null) {
       throw new WinnowException(
           new SqlState("28000"),
@@ -161,7 +162,7 @@ final class Startup {
     }
     X509Certificate certificate =
         (X509Certificate) encryption.engine().getSession().getLocalCertificates()[0];
-    Session.Login login = node.challenge(user);
+    Login login = node.challenge(user);
     if (!new Scram(in, out).proves(Objects.requireNonNull(login.proof()), certificate)) {
       FailedLogins.log("SQL", user, pipe.channel().remoteAddress());
       throw login.refusal(Roles.wrongPassword(user));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param restated gives the driver the same answer
  * @param arrayOids see {@link Prepared}
  */
-record AsyncpgQuery(Pattern start, String restated, Map<Integer, Integer> arrayOids) {
+public record AsyncpgQuery(Pattern start, String restated, Map<Integer, Integer> arrayOids) {
   /** To send any other array of numbers, the driver would begin this look-up again. */
   private static final int OID_ARRAY = 1028;
 
@@ -45,7 +45,7 @@ record AsyncpgQuery(Pattern start, String restated, Map<Integer, Integer> arrayO
 
   private static final List<AsyncpgQuery> ALL = List.of(TYPES, JIT_OFF);
 
-  static @Nullable AsyncpgQuery of(String sql) {
+  public static @Nullable AsyncpgQuery of(String sql) {
     for (AsyncpgQuery known : ALL) {
       if (known.start.matcher(sql).lookingAt()) {
         return known;

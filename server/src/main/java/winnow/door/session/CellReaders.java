@@ -7,6 +7,7 @@ import java.time.ZoneId;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
@@ -14,8 +15,10 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.ArrayText;
 import winnow.base.value.ValueReader;
 import winnow.base.value.ValueWriter;
+import winnow.door.session.syntax.Cell;
 import winnow.query.exec.Typing;
 import winnow.query.exec.function.ColumnCast;
+import winnow.query.sql.syntax.Sql;
 
 /**
  * Chooses how the constants and parameters of an INSERT reach one column. Where reading the bytes
@@ -23,7 +26,16 @@ import winnow.query.exec.function.ColumnCast;
  *
  * @param key whether the column refuses a value that it cannot hold exactly
  */
-record CellReaders(Type target, boolean key, ZoneId zone) {
+public record CellReaders(Type target, boolean key, ZoneId zone) {
+  /** A column of one row. */
+  public Column valueOf(Cell.Literal constant) {
+    ColumnBuilder value = new ColumnBuilder(target.form(), 1);
+    Sql text = constant.text();
+    of(constant.type() == null ? Type.TEXT : constant.type(), false, null)
+        .read(text.bytes(), text.from(), text.to(), value);
+    return value.build();
+  }
+
   /** For values that were sent as the source type, and are perhaps cast to another on the way. */
   ValueReader of(Type source, boolean binary, @Nullable Type cast) {
     Type element = source.element();

@@ -1,7 +1,7 @@
 package winnow.door.session;
 
 import java.util.Map;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.CatalogObjects;
 import winnow.cluster.ledger.catalog.TableLifetime;
 

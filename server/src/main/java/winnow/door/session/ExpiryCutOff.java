@@ -3,6 +3,7 @@ package winnow.door.session;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.door.session.setting.AsOf;
 import winnow.door.session.syntax.Statement;
 
 /** Finds the past watermark that EXPIRE BEFORE names. */
@@ -33,6 +34,6 @@ public final class ExpiryCutOff {
               .formatted(NAME, seq, state.watermark()),
           "Use a value that watermark() has returned.");
     }
-    return ReadPoint.at(node, state, seq).watermark();
+    return seq < state.timeline().firstSeq() ? 0 : ReadPoint.at(node, state, seq).watermark();
   }
 }

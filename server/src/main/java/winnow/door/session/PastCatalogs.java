@@ -4,11 +4,12 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.NameChanges;
 import winnow.cluster.ledger.catalog.PastNames;
+import winnow.door.session.setting.AsOf;
 import winnow.door.session.transaction.Changes;
 
 /** Gives queries of the past their catalogs. Safe from any thread. */
@@ -52,7 +53,11 @@ final class PastCatalogs {
     Catalog catalog = state.catalog();
     if (moment.chosen() && changes.size() > 0) {
       catalog =
-          new NameChanges(real.catalog(), catalog, CatalogCommit.relations(changes.steps()))
+          new NameChanges(
+                  real.catalog(),
+                  catalog,
+                  CatalogCommit.relations(changes.steps()),
+                  real.releases().level())
               .numbered(UNCOMMITTED, Set.of());
     }
     if (moment.watermark() >= catalog.objects().past().lastChange()) {

@@ -25,7 +25,8 @@ public final class Portal implements AutoCloseable {
   private long heldBytes;
   private long readInStep = -1;
 
-  Portal(Session session, @Nullable List<Field> fields, boolean[] formats, Supplier<Result> start) {
+  public Portal(
+      Session session, @Nullable List<Field> fields, boolean[] formats, Supplier<Result> start) {
     this.session = session;
     this.fields = fields;
     this.formats = formats;
@@ -124,7 +125,7 @@ public final class Portal implements AutoCloseable {
   }
 
   /** The next rows, as FETCH takes them. Closing them leaves the portal open. */
-  Batches take(long count) {
+  public Batches take(long count) {
     long[] left = {count};
     return () -> {
       Batch batch = next(left[0]);

@@ -6,16 +6,17 @@ import java.util.function.Predicate;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.session.transaction.TransactionOwner;
 
 /** A session's open portals and cursors, which share their names. The empty name is replaced. */
-public final class Portals {
+public final class Portals implements TransactionOwner.Cursors {
   private static final int MAX_OPEN = 1000;
 
   private final Map<String, Entry> open = new HashMap<>();
   private long nextSerial;
 
   /** How long a portal stays open. */
-  enum Life {
+  public enum Life {
     TRANSACTION,
     /** WITH HOLD, in a transaction that has not committed yet. */
     TO_HOLD,
@@ -31,7 +32,7 @@ public final class Portals {
     add(name, portal, Life.TRANSACTION, memory);
   }
 
-  void add(String name, Portal portal, Life life, MemoryPool.Claim memory) {
+  public void add(String name, Portal portal, Life life, MemoryPool.Claim memory) {
     if (name.isEmpty()) {
       close(name);
     } else if (open.containsKey(name)) {
@@ -66,7 +67,7 @@ public final class Portals {
     open.values().forEach(entry -> entry.portal().dropIfHalfRead(reason));
   }
 
-  void closeAll() {
+  public void closeAll() {
     closeIf(entry -> true);
   }
 
@@ -76,14 +77,17 @@ public final class Portals {
   }
 
   /** A mark for {@link #closeSince}. */
+  @Override
   public long mark() {
     return nextSerial;
   }
 
+  @Override
   public void closeSince(long mark) {
     closeIf(entry -> entry.serial() >= mark);
   }
 
+  @Override
   public void endTransaction(boolean committed) {
     if (!open.isEmpty()) {
       closeIf(entry -> committed ? entry.life() == Life.TRANSACTION : entry.life() != Life.HELD);

@@ -68,7 +68,7 @@ public final class PreparedStatements {
     }
   }
 
-  void clear() {
+  public void clear() {
     named.values().forEach(entry -> entry.memory().close());
     named.clear();
   }

@@ -11,6 +11,8 @@ import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.cluster.time.AgreedTime;
 import winnow.cluster.time.RepeatCheck;
+import winnow.door.session.setting.AsOf;
+import winnow.door.session.setting.Notice;
 import winnow.door.session.transaction.Transaction;
 import winnow.verdict.round.Sequencer;
 

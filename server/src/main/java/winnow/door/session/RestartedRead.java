@@ -7,7 +7,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.CatalogCommit;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.query.exec.function.CatalogArguments;
 
 /** A read that starts over if it loses a table before its first batch, as when that is replaced. */
@@ -61,7 +61,7 @@ final class RestartedRead implements Batches {
     }
     if (++restarts > MOST_RESTARTS) {
       throw new WinnowException(
-          CatalogCommit.CONFLICT, "a table was replaced each time the query began", "Try again.");
+          Conflicts.CONFLICT, "a table was replaced each time the query began", "Try again.");
     }
   }
 

@@ -60,6 +60,7 @@ public final class SelectedRows implements Batches {
           convert(column, selected.column(column), count), 0, selected.rows());
     }
     for (int row = 0; row < selected.rows(); row++) {
+      target.addDefaults(open, casts.length);
       open.endRow(0);
     }
     Batch rows = open.batch();

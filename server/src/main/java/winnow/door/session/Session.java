@@ -20,21 +20,24 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
-import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.RunningReads;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.door.copy.Target;
-import winnow.door.session.backend.Backend;
 import winnow.door.session.backend.Cancellation;
+import winnow.door.session.backend.TransactionStatus;
 import winnow.door.session.role.Access;
+import winnow.door.session.role.Login;
 import winnow.door.session.role.Privilege;
-import winnow.door.session.role.Roles;
 import winnow.door.session.role.SessionRole;
-import winnow.door.session.role.Verifier;
+import winnow.door.session.setting.Notice;
+import winnow.door.session.setting.Variables;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.Transaction;
+import winnow.door.session.transaction.TransactionOwner;
 import winnow.door.session.upgraded.OldTables;
 import winnow.query.schedule.Priority;
 
@@ -45,17 +48,10 @@ import winnow.query.schedule.Priority;
  * <p>Outside BEGIN, statements form an implicit transaction, and nothing is stored or acknowledged
  * until {@link #sync} returns.
  */
-public final class Session implements AutoCloseable {
+public final class Session implements TransactionOwner, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
-  private static final long LINGER_MILLIS = 5_000;
   private static final Set<SqlState> MAYBE_STALE =
       Set.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN);
-
-  public enum Status {
-    IDLE,
-    IN_TRANSACTION,
-    FAILED
-  }
 
   private final Sessions node;
   private final long id;
@@ -72,30 +68,6 @@ public final class Session implements AutoCloseable {
   private long steps;
   private long queryBytes;
 
-  /**
-   * Who is connected.
-   *
-   * @param proof what the password was checked against. It is null on a node without passwords,
-   *     where a name that is no role may do anything.
-   * @param unconfirmed whether the proof may be outdated, since no majority answered. The session
-   *     then has rights only while that is its role's password.
-   */
-  public record Login(String user, @Nullable Verifier proof, boolean unconfirmed) {
-    public Login(String user, @Nullable Verifier proof) {
-      this(user, proof, false);
-    }
-
-    /** The error for a password that does not match the proof. */
-    public WinnowException refusal(WinnowException wrongPassword) {
-      return unconfirmed
-          ? new WinnowException(
-              SqlState.UNAVAILABLE,
-              "this node does not know that password, and reaches no majority to ask for a newer one",
-              "Try another node.")
-          : wrongPassword;
-    }
-  }
-
   Session(
       Sessions node,
       long id,
@@ -106,7 +78,7 @@ public final class Session implements AutoCloseable {
     this.node = node;
     this.id = id;
     this.login = login;
-    role = new SessionRole(login, node.ledger().state());
+    role = new SessionRole(login, node.ledger().state(), node.host().wallMillis());
     this.notices = notices;
     portals = new Portals();
     preparedStatements = new PreparedStatements();
@@ -152,7 +124,7 @@ public final class Session implements AutoCloseable {
         : WinnowException.of(failure);
   }
 
-  /** Says that the client has sent a statement, which has its own {@code statement_timestamp()}. */
+  @Override
   public void beginStatement() {
     transaction.beginStatement();
   }
@@ -160,7 +132,7 @@ public final class Session implements AutoCloseable {
   /** Checks and plans a statement. A null or missing parameter type is inferred. */
   public Prepared prepare(Statement statement, List<@Nullable Type> declared) {
     transaction.admit(statement);
-    return new Statements(node, this).prepare(statement, declared);
+    return node.preparer().prepare(node, this, statement, declared);
   }
 
   /** A portal that has not started. For {@code formats}, see {@link Portal#formats}. */
@@ -242,20 +214,10 @@ public final class Session implements AutoCloseable {
    * in another session. They are stored whatever happens to the wait.
    */
   public void lingerUntilReadable() {
-    linger(node, transaction.acknowledged());
+    node.linger(transaction.acknowledged());
   }
 
-  public static void linger(Sessions node, long needed) {
-    node.ledger()
-        .await(state -> state.watermark() >= needed, LINGER_MILLIS)
-        .handle((state, late) -> true)
-        .join();
-  }
-
-  /**
-   * Cancels the running step, if there is one, and further statements until the session is {@link
-   * Backend#idle}. Safe from any thread.
-   */
+  @Override
   public void cancel() {
     cancellation.cancel("user request");
   }
@@ -271,22 +233,25 @@ public final class Session implements AutoCloseable {
 
   /** How long the client may now stay silent; 0 for no limit. */
   public long idleLimitMillis() {
-    return status() == Status.IDLE ? 0 : variables.idleMillis();
+    return status() == TransactionStatus.IDLE ? 0 : variables.idleMillis();
   }
 
-  /** About how much heap the unfinished queries hold. */
+  @Override
   public long queryBytes() {
     return queryBytes;
   }
 
-  public Status status() {
+  @Override
+  public TransactionStatus status() {
     return transaction.status();
   }
 
+  @Override
   public Variables variables() {
     return variables;
   }
 
+  @Override
   public Portals portals() {
     return portals;
   }
@@ -317,16 +282,18 @@ public final class Session implements AutoCloseable {
     mandate = List.of(premise);
   }
 
-  /** What it acts under, besides its role: its advisory locks, or its subscription. */
+  @Override
   public List<Premise> premises() {
     List<Premise> locks = node.backends().locks().premises(id);
     return locks.isEmpty() ? mandate : Stream.concat(mandate.stream(), locks.stream()).toList();
   }
 
+  @Override
   public Cancellation cancellation() {
     return cancellation;
   }
 
+  @Override
   public long id() {
     return id;
   }
@@ -339,6 +306,7 @@ public final class Session implements AutoCloseable {
     return steps;
   }
 
+  @Override
   public String user() {
     return login.user();
   }
@@ -347,6 +315,7 @@ public final class Session implements AutoCloseable {
     return transaction;
   }
 
+  @Override
   public void notify(Notice notice) {
     String least = variables.get("client_min_messages");
     if (!least.equals("error")
@@ -355,9 +324,14 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** The role that logged in; null once it is dropped, even if another takes its name. */
-  public Roles.@Nullable Role role() {
-    return access().known();
+  @Override
+  public LedgerState catchUp() {
+    return transaction.catchUp();
+  }
+
+  @Override
+  public void readAtLeast(long seq) {
+    transaction.readAtLeast(seq);
   }
 
   public boolean may(Right right) {
@@ -373,7 +347,7 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  /** A check, for any thread, that a later catalog still lets this session write to the tables. */
+  @Override
   public Consumer<Catalog> writeCheck(List<Table> tables) {
     Access access = access();
     return catalog -> {
@@ -384,6 +358,7 @@ public final class Session implements AutoCloseable {
     };
   }
 
+  @Override
   public Access access() {
     return role.in(node.ledger().state().catalog());
   }
@@ -420,7 +395,7 @@ public final class Session implements AutoCloseable {
    * Looks something up in this node's catalog. What is missing may just have been made through
    * another node, so it is looked for again after a linearizable read.
    */
-  <T> T withCatalog(Function<Catalog, T> lookUp) {
+  public <T> T withCatalog(Function<Catalog, T> lookUp) {
     try {
       return lookUp.apply(catalog());
     } catch (WinnowException error) {

@@ -21,16 +21,20 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.PastNames;
+import winnow.door.session.backend.TransactionStatus;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.Privilege;
+import winnow.door.session.setting.AsOf;
+import winnow.door.session.setting.Variables;
 import winnow.door.session.transaction.Transaction;
 import winnow.door.session.upgraded.OldNames;
+import winnow.query.coordination.QueryContext;
 import winnow.query.engine.QueryEngine;
-import winnow.query.engine.TableTail;
+import winnow.query.rewrite.TableTail;
 
 /** A session's planned query. */
 public final class SessionQuery {
@@ -90,12 +94,12 @@ public final class SessionQuery {
     }
   }
 
-  List<Type> parameters() {
+  public List<Type> parameters() {
     return plan.parameters();
   }
 
   /** See {@link Prepared}. */
-  Map<Integer, Integer> arrayOids() {
+  public Map<Integer, Integer> arrayOids() {
     return Maps.transformValues(plan.arrayParameters(), Type::oid);
   }
 
@@ -123,7 +127,7 @@ public final class SessionQuery {
   }
 
   /** Runs a whole statement's query, which sees what an implicit transaction wrote before it. */
-  Batches start(List<Argument> arguments) {
+  public Batches start(List<Argument> arguments) {
     storeRowsThatItReads(false);
     return run(arguments);
   }
@@ -171,7 +175,7 @@ public final class SessionQuery {
   private boolean needsWatermark() {
     return plan.needsWatermark()
         || (plan.listsTables()
-            && session.status() != Session.Status.IDLE
+            && session.status() != TransactionStatus.IDLE
             && session.variables().asOf() == null);
   }
 
@@ -185,17 +189,7 @@ public final class SessionQuery {
     LedgerState real = point == null ? node.ledger().state() : point.state();
     long watermark = point == null ? real.watermark() : point.watermark();
     LedgerState state = seen(point == null ? PastNames.Moment.NOW : point.moment(), real);
-    if (plan.catalogVersion() != state.catalog().version() || !keys.equals(plannedKeys)) {
-      QueryEngine.Prepared fresh = node.engine().prepare(state.catalog(), sql, declared, keys);
-      if (!fresh.fields().equals(fields()) || !fresh.parameters().equals(parameters())) {
-        // A client that has only just prepared it has done nothing wrong, and need only try again.
-        boolean isNew = preparedIn == transaction.number();
-        throw new WinnowException(
-            isNew ? CatalogCommit.CONFLICT : SqlState.NOT_SUPPORTED, RESULT_CHANGED);
-      }
-      plan = fresh;
-      plannedKeys = keys;
-    }
+    planFor(state);
     Access access = requireRights(state);
     if (point != null && point.chosen()) {
       new OldNames(real, node.stamps()).requireKnown(watermark, plan.relations(), plan.reached());
@@ -218,7 +212,7 @@ public final class SessionQuery {
             .execute(
                 outsider ? node.engine().forOutsider(state.catalog(), plan) : plan,
                 values,
-                new QueryEngine.Context(
+                new QueryContext(
                     state,
                     watermark,
                     variables.zone(),
@@ -235,6 +229,32 @@ public final class SessionQuery {
                         ? null
                         : (later, to) -> mayMove.getAsBoolean() && move(real, later, to)));
     return outsider && plan.viewsMayFail() ? new ValuelessErrors(rows) : rows;
+  }
+
+  private void planFor(LedgerState state) {
+    if (plan.catalogVersion() != state.catalog().version() || !keys.equals(plannedKeys)) {
+      QueryEngine.Prepared fresh = node.engine().prepare(state.catalog(), sql, declared, keys);
+      if (!fresh.fields().equals(fields()) || !fresh.parameters().equals(parameters())) {
+        // A client that has only just prepared it has done nothing wrong, and need only try again.
+        boolean isNew = preparedIn == session.transaction().number();
+        throw new WinnowException(
+            isNew ? Conflicts.CONFLICT : SqlState.NOT_SUPPORTED, RESULT_CHANGED);
+      }
+      plan = fresh;
+      plannedKeys = keys;
+    }
+  }
+
+  /** Throws what a live run would now be refused with, for its rights or its columns. */
+  void requireRunnable() {
+    LedgerState state = session.transaction().changes().over(node.ledger().state());
+    planFor(state);
+    requireRights(state);
+  }
+
+  /** Whether its last run scanned this table. */
+  boolean reads(long table) {
+    return plan.tables().contains(table);
   }
 
   private static boolean mayRead(Access access, Catalog catalog, long id) {

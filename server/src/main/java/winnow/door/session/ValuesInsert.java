@@ -220,11 +220,14 @@ final class ValuesInsert {
           }
         } else if (cell instanceof Cell.Expression expression) {
           bytes += evaluate(expression, arguments, column, into);
+        } else if (cell instanceof Cell.Default) {
+          target.defaults().addTo(into, target.position(column));
         }
       } catch (WinnowException error) {
         throw target.locate(error, number, target.field(column).name() + shown(cell, arguments));
       }
     }
+    target.addDefaults(open, row.size());
     return bytes;
   }
 

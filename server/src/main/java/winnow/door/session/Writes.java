@@ -1,8 +1,10 @@
 package winnow.door.session;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -22,11 +24,11 @@ import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.PendingRows;
 
 /** The statements that add rows to a session's transaction. */
-final class Writes {
+public final class Writes {
   private final Sessions node;
   private final Session session;
 
-  Writes(Sessions node, Session session) {
+  public Writes(Sessions node, Session session) {
     this.node = node;
     this.session = session;
   }
@@ -55,37 +57,50 @@ final class Writes {
     }
   }
 
-  Prepared prepare(Statement.Insert insert, List<@Nullable Type> declared) {
+  public Prepared prepare(Statement.Insert insert, List<@Nullable Type> declared) {
     if (insert.values()) {
       PreparedValues values = new PreparedValues(node, session, insert, declared);
-      return new Prepared(
+      return prepared(
           insert,
           values.parameters(),
-          null,
+          Map.of(),
           arguments -> {
-            session.requireFeed(insert.table());
             long rows = values.typedFor(arguments).run(arguments);
             session.transaction().noteStored();
-            return inserted(rows);
+            return rows;
           });
     }
     SessionQuery query = new SessionQuery(node, session, Script.query(insert.source()), declared);
-    return new Prepared(
+    return prepared(
         insert,
         query.parameters(),
         query.arrayOids(),
-        null,
+        arguments -> insertSelected(insert, query, arguments));
+  }
+
+  private Prepared prepared(
+      Statement.Insert insert,
+      List<Type> parameters,
+      Map<Integer, Integer> arrayOids,
+      ToLongFunction<List<Argument>> addRows) {
+    ReturnedWinners winners =
+        insert.returning() == null
+            ? null
+            : new ReturnedWinners(node, session, insert.table(), insert.returning());
+    return new Prepared(
+        insert,
+        parameters,
+        arrayOids,
+        winners == null ? null : winners.fields(),
         arguments -> {
           session.requireFeed(insert.table());
-          return inserted(insertSelected(insert, query, arguments));
+          return winners == null
+              ? new Result.Done("INSERT 0 " + addRows.applyAsLong(arguments))
+              : winners.of(() -> addRows.applyAsLong(arguments));
         });
   }
 
-  private static Result inserted(long rows) {
-    return new Result.Done("INSERT 0 " + rows);
-  }
-
-  Result copy(Statement.CopyIn copy) {
+  public Result copy(Statement.CopyIn copy) {
     session.requireFeed(copy.table());
     Target target = session.target("COPY", copy.table(), copy.columns());
     if (copy.fromAdbc()) {

@@ -10,7 +10,7 @@ import javax.crypto.spec.SecretKeySpec;
  * Seals and opens records as TLS does. The JVM uses the processor's instructions for that only in
  * code that it has fully compiled, and a heavy feed's first seconds would otherwise go without.
  */
-final class CipherDrill {
+public final class CipherDrill {
   private static final int RECORDS_A_STEP = 200;
   private static final int RECORD_BYTES = 2048;
   private static final int TAG_BITS = 128;
@@ -24,7 +24,7 @@ final class CipherDrill {
   };
   private long records;
 
-  void step() {
+  public void step() {
     try {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
       for (int i = 0; i < RECORDS_A_STEP; i++) {

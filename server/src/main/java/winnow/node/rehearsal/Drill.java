@@ -17,12 +17,15 @@ import winnow.door.session.Session;
 import winnow.door.session.syntax.Script;
 import winnow.query.sql.syntax.Sql;
 
-/** What feeds and readers commonly do: batches with resends, look-ups, reports and tailing. */
-final class Drill {
+/**
+ * What feeds and readers commonly do: batches with resends, look-ups, tailing, and reports that
+ * scan and that read projections.
+ */
+public final class Drill {
   private static final int[] BATCH_ROWS = {1, 20, 300, 3, 5000, 100, 1000, 10};
   private static final int RESEND_EVERY = 50;
 
-  private static final List<String> REPORTS =
+  public static final List<String> REPORTS =
       List.of(
           "SELECT count(*), sum(amount), watermark() FROM t",
           "SELECT kind, count(*), sum(units), sum(amount) FROM t"
@@ -31,27 +34,41 @@ final class Drill {
               + " GROUP BY owner, kind ORDER BY net DESC LIMIT 10",
           "SELECT count(*), sum(units), max(at) FROM t WHERE owner = 'owner-7'");
 
+  /** They serve all reports but the first, as learnt projections would. */
+  private static final List<String> PROJECTIONS =
+      List.of(
+          "SELECT at::date, kind, count(*), sum(units) AS units, sum(amount) FROM t GROUP BY 1, 2",
+          "SELECT owner, kind, sum(CASE WHEN side = 'B' THEN amount ELSE -amount END) FROM t"
+              + " GROUP BY 1, 2",
+          "SELECT owner, count(*), sum(units), max(at) FROM t GROUP BY 1");
+
   private final Session session;
   private long keys;
   private int steps;
 
-  Drill(Session session) {
+  public Drill(Session session) {
     this.session = session;
     run(
         "CREATE TABLE t (id text PRIMARY KEY, at timestamptz NOT NULL, owner text, kind text,"
             + " side char(1), units bigint, line integer, amount numeric(18,2))");
+    for (int i = 0; i < PROJECTIONS.size(); i++) {
+      run("CREATE MATERIALIZED VIEW v" + i + " AS " + PROJECTIONS.get(i));
+    }
   }
 
   /** The different keys that it has sent. */
-  long keys() {
+  public long keys() {
     return keys;
   }
 
-  void step() {
+  public void step() {
     long before = keys;
     copy(BATCH_ROWS[steps % BATCH_ROWS.length]);
     run("SELECT *, watermark() FROM t WHERE id = $1", Argument.text("key-" + keys / 2));
     run("SELECT count(*), max(_seq) FROM t WHERE _seq >= $1", Argument.text("" + before));
+    if (steps % REPORTS.size() == 0) {
+      run("SET winnow.cache = " + (steps / REPORTS.size() % 2 == 0 ? "on" : "off"));
+    }
     run(REPORTS.get(steps++ % REPORTS.size()));
   }
 
@@ -75,7 +92,7 @@ final class Drill {
   }
 
   /** Returns the answer's values as text, one after another. */
-  String run(String sql, Argument... arguments) {
+  public String run(String sql, Argument... arguments) {
     ByteSink out = new ByteSink(256);
     session.run(
         () -> {

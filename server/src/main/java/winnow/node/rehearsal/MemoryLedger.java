@@ -9,7 +9,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
 
 /** One member's view of a state that all share, and that one loop changes. Member 1 leads. */
-record MemoryLedger(int self, Loop loop, Replica replica) implements Ledger {
+public record MemoryLedger(int self, Loop loop, Replica replica) implements Ledger {
   @Override
   public int leader() {
     return 1;

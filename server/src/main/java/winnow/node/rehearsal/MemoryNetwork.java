@@ -20,7 +20,7 @@ import winnow.base.wire.Codec;
  * @param members their handlers, from member 1 on
  * @param wire stands in for the links' thread
  */
-record MemoryNetwork(int self, List<Handlers> members, Loop wire, Patience patience)
+public record MemoryNetwork(int self, List<Handlers> members, Loop wire, Patience patience)
     implements Network {
   @Override
   public void send(int node, Message message) {

@@ -6,26 +6,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 
 /**
  * A folder of another disk, which can be closed under those who use it. A node's parts never close
  * their files, since they end with the process.
  */
-final class ScratchDisk implements Disk, AutoCloseable {
+public final class ScratchDisk implements Disk, AutoCloseable {
   private final Disk real;
   private final String prefix;
   private final List<DiskFile> opened = new ArrayList<>();
   private boolean closed;
 
-  ScratchDisk(Disk real, String folder) {
+  public ScratchDisk(Disk real, String folder) {
     this.real = real;
     this.prefix = folder + "/";
   }
 
   @Override
-  public DiskFile create(String name) {
-    return keep(() -> real.create(prefix + name));
+  public DiskFile create(String name, DiskClaim claim) {
+    return keep(() -> real.create(prefix + name, claim));
   }
 
   @Override

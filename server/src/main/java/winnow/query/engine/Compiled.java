@@ -4,6 +4,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import winnow.query.exec.function.Stability;
 import winnow.query.plan.Plan;
+import winnow.query.rewrite.Plans;
 import winnow.query.schedule.WorkKind;
 import winnow.query.sql.Explain;
 import winnow.query.sql.Planned;

@@ -8,12 +8,18 @@ import java.util.Locale;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
+import winnow.base.value.Identifiers;
+import winnow.query.coordination.Pulled;
+import winnow.query.coordination.QueryAttempt;
+import winnow.query.coordination.RemoteRows;
 import winnow.query.exchange.ShuffledRows;
 import winnow.query.plan.Plan;
-import winnow.query.read.Read;
+import winnow.query.projected.KeptRows;
 import winnow.query.read.ReadPlan;
+import winnow.query.read.ScanCoordinator;
 import winnow.query.read.ScanStats;
 import winnow.query.schedule.QueryTimes;
+import winnow.query.split.OneRow;
 import winnow.query.sql.PlanText;
 
 /** The lines of EXPLAIN: the coordinator's plan, and then where each of its inputs comes from. */
@@ -21,16 +27,15 @@ final class Explanation {
 
   private Explanation() {}
 
-  static Batches ofPlan(Query query, Plan plan) {
-    return asRows(
-        describe(query, new PlanSplitter(query, false).split(KeptPlans.bind(query, plan, false))));
+  static Batches ofPlan(QueryAttempt query, Plan plan) {
+    return asRows(describe(query, LocalPlan.foreseen(query, plan)));
   }
 
-  static Batches ofRun(Query query, Plan plan) {
+  static Batches ofRun(QueryAttempt query, Plan plan) {
     query.analyze();
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     long compiledMillis = compiler.getTotalCompilationTime();
-    Plan local = query.split(plan);
+    Plan local = LocalPlan.of(query, plan);
     long rows = 0;
     try (Batches result = query.run(local)) {
       for (Batch batch = result.next(); batch != null; batch = result.next()) {
@@ -66,7 +71,7 @@ final class Explanation {
     return String.format(Locale.ROOT, "%.3f ms", (double) nanos / 1e6);
   }
 
-  private static List<String> describe(Query query, Plan local) {
+  private static List<String> describe(QueryAttempt query, Plan local) {
     List<String> lines = new ArrayList<>(PlanText.lines(local));
     for (int id = 0; id < query.inputs().size(); id++) {
       String input = "Input " + id + ": ";
@@ -109,11 +114,14 @@ final class Explanation {
 
   private static void addCosts(RemoteRows remote, List<String> lines) {
     ReadPlan plan = remote.plan();
-    Read.Progress progress = remote.progress();
+    ScanCoordinator.Progress progress = remote.progress();
     if (plan == null || progress == null) {
       return;
     }
     ScanStats scanned = progress.scanned();
+    if (remote.index() != null) {
+      lines.add("  Found through index " + Identifiers.quote(remote.index()));
+    }
     if (plan.firstSeq() > 0) {
       lines.add("  Read from sequence number " + plan.firstSeq());
     }

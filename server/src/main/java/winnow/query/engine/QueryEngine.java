@@ -1,13 +1,8 @@
 package winnow.query.engine;
 
-import java.time.ZoneId;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.function.LongPredicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
@@ -16,10 +11,12 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.RunningReads;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.query.coordination.QueryContext;
 import winnow.query.exec.memory.Reservation;
+import winnow.query.rewrite.KeptWinners;
+import winnow.query.rewrite.TableTail;
 import winnow.query.schedule.Priority;
 
 /**
@@ -27,11 +24,6 @@ import winnow.query.schedule.Priority;
  * connection's own (virtual) thread; interrupting that thread cancels the query.
  */
 public interface QueryEngine {
-  /**
-   * While this setting is off, a lower bound on {@code _seq} is a filter like any other, and {@code
-   * keys.*} lists what is left.
-   */
-  String CHECK_POSITIONS = "winnow.check_positions";
 
   /** A checked and planned query. Immutable, and shared between connections. */
   interface Prepared {
@@ -109,75 +101,6 @@ public interface QueryEngine {
   }
 
   /**
-   * What one execution sees.
-   *
-   * @param watermark the state's, or a lower one for {@code as_of} and transactions
-   * @param nowMicros the value of {@code now()}
-   * @param statementMicros the value of {@code statement_timestamp()}
-   * @param settings the session's, by lower-case name, with {@code current_user}
-   * @param shown gives the part of the catalog that listings may show to this user
-   * @param mayRead tells by its id whether this user may read a table whole
-   * @param move is asked before the first row whether the query may read at a later watermark,
-   *     which a state has reached, and the query then does. Null if its watermark is fixed.
-   */
-  record Context(
-      LedgerState state,
-      long watermark,
-      ZoneId zone,
-      long nowMicros,
-      long statementMicros,
-      Map<String, String> settings,
-      UnaryOperator<Catalog> shown,
-      LongPredicate mayRead,
-      @Nullable BiPredicate<LedgerState, Long> move) {
-    public Context(
-        LedgerState state,
-        long watermark,
-        ZoneId zone,
-        long nowMicros,
-        Map<String, String> settings) {
-      this(
-          state,
-          watermark,
-          zone,
-          nowMicros,
-          nowMicros,
-          settings,
-          UnaryOperator.identity(),
-          _ -> true,
-          null);
-    }
-
-    boolean usesCache() {
-      String setting = settings.getOrDefault("winnow.cache", "on");
-      return !(setting.equalsIgnoreCase("off") || setting.equalsIgnoreCase("false"));
-    }
-
-    boolean checksPositions() {
-      return !"off".equals(settings.get(CHECK_POSITIONS));
-    }
-
-    Context withoutCache() {
-      Map<String, String> changed = new HashMap<>(settings);
-      changed.put("winnow.cache", "off");
-      return new Context(
-          state, watermark, zone, nowMicros, statementMicros, changed, shown, mayRead, move);
-    }
-
-    /** The same at a later state's watermark, or this if it has to stay. */
-    Context movedTo(LedgerState later) {
-      return movedTo(later, later.watermark());
-    }
-
-    /** The same for any watermark that the state has reached. */
-    Context movedTo(LedgerState later, long to) {
-      return to > watermark && move != null && move.test(later, to)
-          ? new Context(later, to, zone, nowMicros, statementMicros, settings, shown, mayRead, move)
-          : this;
-    }
-  }
-
-  /**
    * Plans one statement, behind a cache.
    *
    * @param parameters the types that the client declared; null or absent ones are inferred
@@ -188,6 +111,9 @@ public interface QueryEngine {
 
   /** Plans a query whose outputs at these places fill key columns, and so are read exactly. */
   Prepared prepare(Catalog catalog, String sql, List<@Nullable Type> parameters, Set<Integer> keys);
+
+  /** Whether a query reads the values of the column at this position in a table. */
+  boolean readsColumn(Catalog catalog, String sql, long table, int column);
 
   /**
    * The same query for a user who may not read all that its views do. Whether it fails tells of no
@@ -200,7 +126,7 @@ public interface QueryEngine {
    *
    * @param arguments one row, with a column for each parameter
    */
-  Batches execute(Prepared query, Batch arguments, Context context);
+  Batches execute(Prepared query, Batch arguments, QueryContext context);
 
   /**
    * How much of the queries' memory may be rows that wait for their clients. The operators of those

@@ -11,6 +11,10 @@ import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.RunningReads;
+import winnow.query.coordination.EqualQueries;
+import winnow.query.coordination.QueryAttempt;
+import winnow.query.coordination.QueryContext;
+import winnow.query.coordination.QueryServices;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Ticket;
 import winnow.query.exec.vector.Vectors;
@@ -33,7 +37,7 @@ final class StatementRun implements Batches {
 
   private static final long MAX_SHARED_ARGUMENT_BYTES = 4096;
 
-  private final Queries.Shared shared;
+  private final QueryServices shared;
   private final Compiled compiled;
   private final Batch arguments;
   private final Ticket ticket;
@@ -41,14 +45,13 @@ final class StatementRun implements Batches {
   /** Rows that are there before the client has asked for them. */
   private final ArrayDeque<Batch> ahead = new ArrayDeque<>(0);
 
-  private QueryEngine.Context context;
+  private QueryContext context;
   private EqualQueries.@Nullable Run joined;
   private Batches rows = Batches.of(List.of());
   private RunningReads.@Nullable Hold hold;
   private boolean closed;
 
-  StatementRun(
-      Queries.Shared shared, Compiled compiled, Batch arguments, QueryEngine.Context context) {
+  StatementRun(QueryServices shared, Compiled compiled, Batch arguments, QueryContext context) {
     this.shared = shared;
     this.compiled = compiled;
     this.arguments = arguments;
@@ -86,7 +89,7 @@ final class StatementRun implements Batches {
   private @Nullable Batch firstOwn() {
     while (true) {
       long triedMillis = shared.keepers().nowMillis();
-      Query query = new Query(shared, context, arguments, ticket);
+      QueryAttempt query = new QueryAttempt(shared, context, arguments, ticket);
       rows = query.yielding(() -> open(query));
       try {
         return rows.next();
@@ -106,12 +109,12 @@ final class StatementRun implements Batches {
     }
   }
 
-  private Batches open(Query query) {
+  private Batches open(QueryAttempt query) {
     QueryTask.footprint().keep(RUNNING_PLAN_TIMES * compiled.bytes() + arguments.sizeBytes());
     Planned planned = compiled.planned().get();
     query.setViewBounds(planned.viewBounds());
     return switch (planned.explain()) {
-      case NONE -> query.rows(planned.plan());
+      case NONE -> query.result(LocalPlan.of(query, planned.plan()));
       case PLAN -> Explanation.ofPlan(query, planned.plan());
       case ANALYZE -> Explanation.ofRun(query, planned.plan());
     };

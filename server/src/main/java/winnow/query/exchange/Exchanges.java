@@ -13,7 +13,7 @@ import winnow.query.exec.Workspace;
 import winnow.query.exec.vector.RankedKeys;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
-import winnow.query.read.Reads;
+import winnow.query.read.ReadService;
 import winnow.query.schedule.ReaderCores;
 
 /** A node's part in spreading large joins, aggregates and windows over the cluster. */
@@ -63,7 +63,7 @@ public final class Exchanges {
 
   /** What all of a node's exchanges use. */
   record Shared(
-      Host host, Ledger ledger, Reads reads, int threads, long poolBytes, Counter retries) {
+      Host host, Ledger ledger, ReadService reads, int threads, long poolBytes, Counter retries) {
     /**
      * Equally many for each thread of the nodes that are used, of these.
      *
@@ -103,7 +103,7 @@ public final class Exchanges {
 
   /** Also starts working for the exchanges of other nodes. */
   public static Exchanges start(
-      Host host, Ledger ledger, Reads reads, Workspace workspace, ReaderCores cores) {
+      Host host, Ledger ledger, ReadService reads, Workspace workspace, ReaderCores cores) {
     int fixed = host.settings().getInt(Setting.EXCHANGE_THREADS, 0);
     IntSupplier threads = () -> fixed > 0 ? fixed : Math.min(MAX_DEFAULT_THREADS, cores.threads());
     int usual = Math.clamp(host.cores() / 2, Math.min(2, host.cores()), MAX_DEFAULT_THREADS);

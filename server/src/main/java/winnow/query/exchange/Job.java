@@ -44,6 +44,7 @@ final class Job implements AutoCloseable {
   private final long id;
   private final Fragment fragment;
   private final int bucketCount;
+  private final long sinceMillis;
   private final List<Integer> reducers;
   private final Map<Integer, List<Integer>> sources = new HashMap<>();
   private final Set<Integer> involved = new TreeSet<>();
@@ -63,6 +64,7 @@ final class Job implements AutoCloseable {
     this.id = id;
     this.fragment = fragment;
     this.bucketCount = bucketCount;
+    this.sinceMillis = shared.host().wallMillis();
     this.reducers = partners.reducers(id);
     this.keptMillis = shared.host().nowMillis();
   }
@@ -99,7 +101,8 @@ final class Job implements AutoCloseable {
                           work,
                           stage.spread(),
                           bucketCount,
-                          smallBytes)));
+                          smallBytes,
+                          sinceMillis)));
       sources.put(
           lastStage, List.copyOf(Maps.filterValues(last, status -> status.rows() > 0).keySet()));
       stageRows.add(last.values().stream().mapToLong(Step.Status::rows).sum());
@@ -158,7 +161,9 @@ final class Job implements AutoCloseable {
               node,
               network.call(
                   node,
-                  new Step.Poll(id, lastStage),
+                  status.crowded()
+                      ? requireNonNull(starts.get(node))
+                      : new Step.Poll(id, lastStage),
                   shared.host().patience().millis(SILENCE_MILLIS)));
         }
       }

@@ -111,6 +111,11 @@ final class Partners {
     Map<Integer, CompletableFuture<Optional<Step.Unheard>>> answers = new TreeMap<>();
     Set<Integer> full = ConcurrentHashMap.newKeySet();
     for (int node : involved) {
+      if (node != ledger.self() && !Routes.seemsUp(ledger.state().cluster(), network, node)) {
+        // The job has waited for it already.
+        answers.put(node, CompletableFuture.completedFuture(Optional.empty()));
+        continue;
+      }
       answers.put(
           node,
           network

@@ -29,18 +29,18 @@ import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.query.exec.Execution;
-import winnow.query.exec.Streams;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.store.BlockReader;
 import winnow.query.exec.store.RowPage;
 import winnow.query.exec.store.RowStore;
+import winnow.query.exec.vector.Streams;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Spread;
 import winnow.query.read.LocalScan;
-import winnow.query.read.Read;
 import winnow.query.read.ReadPlan;
-import winnow.query.read.Reads;
+import winnow.query.read.ReadService;
+import winnow.query.read.ScanCoordinator;
 import winnow.query.schedule.WorkKind;
 
 /** One node's share of one stage, which several threads work on together. */
@@ -59,7 +59,7 @@ final class Share {
   private final WorkKind kind;
   private final Execution execution;
   private final Network network;
-  private final Reads reads;
+  private final ReadService reads;
   private final int self;
   private final Output output = new Output();
 
@@ -68,7 +68,7 @@ final class Share {
 
   private final CompletableFuture<Step.Status> result = new CompletableFuture<>();
   private final @Nullable LocalScan scan;
-  private volatile @Nullable Read read;
+  private volatile @Nullable ScanCoordinator read;
   private final Queue<Span> spans;
   private final ReentrantLock pulling = new ReentrantLock();
   private final Deque<Batch> pulled = new ArrayDeque<>();
@@ -82,7 +82,7 @@ final class Share {
       Step.Start stage,
       Execution execution,
       Network network,
-      Reads reads,
+      ReadService reads,
       long poolBytes,
       int self,
       Map<Integer, Output> earlier) {
@@ -162,7 +162,8 @@ final class Share {
                   output.rows(),
                   stage.spread() == null
                       ? output.ifSmall(onBuckets.spans(), stage.smallBytes())
-                      : null));
+                      : null,
+                  false));
         }
       }
     } catch (RuntimeException | StackOverflowError failure) {
@@ -230,7 +231,7 @@ final class Share {
       }
       read = reads.open(unread, stage.fragment());
     }
-    Read source = read;
+    ScanCoordinator source = read;
     if (source != null) {
       result.whenComplete((_, _) -> source.close());
       Streams.drain(() -> pull(source), sink);
@@ -245,7 +246,7 @@ final class Share {
     }
   }
 
-  private @Nullable Batch pull(Read source) {
+  private @Nullable Batch pull(ScanCoordinator source) {
     QueryTask.awaitsRows();
     pulling.lock();
     try {

@@ -11,7 +11,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
 import winnow.query.exec.RowSpool;
-import winnow.query.exec.Streams;
+import winnow.query.exec.vector.Streams;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Spread;
 import winnow.query.read.Fragment;

@@ -28,6 +28,7 @@ interface Step {
    * @param ledgerIndex an entry at which the watermark was reached, which the node applies first
    * @param spread how the output is split; null for the last stage, which keeps its buckets
    * @param smallBytes the last stage's output comes with its status if it is less than this
+   * @param sinceMillis the time of day at which the job began, which is its place in every line
    */
   record Start(
       long job,
@@ -37,7 +38,8 @@ interface Step {
       Work work,
       @Nullable Spread spread,
       int bucketCount,
-      int smallBytes)
+      int smallBytes,
+      long sinceMillis)
       implements Request<Status> {
     @Override
     public Lane lane() {
@@ -58,8 +60,10 @@ interface Step {
    *
    * @param small the last stage's whole output by the first bucket of each span, if it is small
    *     enough to come at once
+   * @param crowded whether the node has not taken the stage, which must be sent again
    */
-  record Status(boolean done, long rows, @Nullable Map<Integer, List<RowPage>> small) {}
+  record Status(
+      boolean done, long rows, @Nullable Map<Integer, List<RowPage>> small, boolean crowded) {}
 
   /** Asks for about so many bytes of a finished stage's buckets, from one of their pages on. */
   record Fetch(long job, int stage, Span span, int from, int bytes) implements Request<Blocks> {

@@ -23,7 +23,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.QueryResources;
-import winnow.query.read.Reads;
+import winnow.query.read.ReadService;
 import winnow.query.schedule.FairQueue;
 import winnow.query.schedule.Priority;
 
@@ -31,6 +31,10 @@ import winnow.query.schedule.Priority;
 final class Worker {
   static final long POLL_MILLIS = 250;
   static final long LEASE_MILLIS = 20_000;
+
+  /** The lease of a job whose coordinator is down, and so may never end it. */
+  private static final long ORPHAN_MILLIS = 2500;
+
   private static final long CATCH_UP_MILLIS = 500;
   private static final int MAX_JOBS = 256;
   private static final int MAX_YOUNG_SHARES = 4;
@@ -45,7 +49,7 @@ final class Worker {
 
   private final Host host;
   private final Ledger ledger;
-  private final Reads reads;
+  private final ReadService reads;
   private final Workspace workspace;
   private final Loop loop;
   private final IntSupplier threads;
@@ -70,9 +74,11 @@ final class Worker {
   private static final class Lease {
     final Execution execution;
     final Map<Integer, Share> shares = new HashMap<>();
+    final long sinceMillis;
     long heardMillis;
 
-    Lease(Execution execution) {
+    Lease(Execution execution, long sinceMillis) {
+      this.sinceMillis = sinceMillis;
       this.execution = execution;
     }
   }
@@ -80,7 +86,7 @@ final class Worker {
   Worker(
       Host host,
       Ledger ledger,
-      Reads reads,
+      ReadService reads,
       Workspace workspace,
       IntSupplier threads,
       ExecutorService pool) {
@@ -105,8 +111,8 @@ final class Worker {
     network.serve(
         Step.Start.class,
         loop,
-        (_, stage) ->
-            caughtUp(stage.ledgerIndex()).thenComposeAsync(_ -> statusSoon(start(stage)), loop));
+        (from, stage) ->
+            caughtUp(stage.ledgerIndex()).thenComposeAsync(_ -> startOrDefer(from, stage), loop));
     network.serve(
         Step.Ready.class,
         loop,
@@ -152,19 +158,37 @@ final class Worker {
     return new Step.Unheard(partners.stream().filter(host.network()::suspects).toList());
   }
 
-  private Share start(Step.Start stage) {
+  private CompletableFuture<Step.Status> startOrDefer(int coordinator, Step.Start stage) {
     if (dropped.contains(stage.job())) {
       throw lost();
     }
+    if (jobs.containsKey(stage.job()) || olderJobs(stage) < MAX_JOBS) {
+      return statusSoon(start(coordinator, stage));
+    }
+    CompletableFuture<Step.Status> later = new CompletableFuture<>();
+    loop.after(POLL_MILLIS, () -> later.complete(new Step.Status(false, 0, null, true)));
+    return later;
+  }
+
+  /**
+   * A job that waits here keeps its places on other nodes. It waits only for older ones, in an
+   * order that is the same on all nodes, so no two wait for each other.
+   */
+  private long olderJobs(Step.Start stage) {
+    return jobs.entrySet().stream()
+        .filter(
+            other ->
+                other.getValue().sinceMillis == stage.sinceMillis()
+                    ? other.getKey() < stage.job()
+                    : other.getValue().sinceMillis < stage.sinceMillis())
+        .count();
+  }
+
+  private Share start(int coordinator, Step.Start stage) {
     if (!jobs.containsKey(stage.job())) {
-      if (jobs.size() >= MAX_JOBS) {
-        throw new WinnowException(
-            new SqlState("53000"),
-            "too many large queries are running at once",
-            "Try again later.");
-      }
-      jobs.put(stage.job(), new Lease(workspace.open(stage.fragment().bindings())));
-      loop.after(LEASE_MILLIS, () -> expire(stage.job()));
+      jobs.put(
+          stage.job(), new Lease(workspace.open(stage.fragment().bindings()), stage.sinceMillis()));
+      loop.after(ORPHAN_MILLIS, () -> expire(stage.job(), coordinator));
     }
     Lease job = requireNonNull(heardOf(stage.job()));
     Map<Integer, Output> earlier =
@@ -261,7 +285,7 @@ final class Worker {
   private CompletableFuture<Step.Status> statusSoon(Share share) {
     CompletableFuture<Step.Status> status = share.result().copy();
     Loop.Timer timer =
-        loop.after(POLL_MILLIS, () -> status.complete(new Step.Status(false, 0, null)));
+        loop.after(POLL_MILLIS, () -> status.complete(new Step.Status(false, 0, null, false)));
     status.whenCompleteAsync((_, _) -> timer.cancel(), loop);
     return status;
   }
@@ -275,10 +299,11 @@ final class Worker {
         () -> share.output().read(fetch.span(), fetch.from(), fetch.bytes()), fetches);
   }
 
-  private void expire(long id) {
+  private void expire(long id, int coordinator) {
     Lease job = jobs.get(id);
-    if (job != null && host.nowMillis() - job.heardMillis < LEASE_MILLIS) {
-      loop.after(LEASE_MILLIS / 4, () -> expire(id));
+    long leaseMillis = ledger.state().cluster().isUp(coordinator) ? LEASE_MILLIS : ORPHAN_MILLIS;
+    if (job != null && host.nowMillis() - job.heardMillis < leaseMillis) {
+      loop.after(ORPHAN_MILLIS / 4, () -> expire(id, coordinator));
     } else {
       drop(id);
     }

@@ -13,8 +13,10 @@ import winnow.query.exec.function.CallContext;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.function.Conjunction;
 import winnow.query.exec.function.Constants;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.KeyTable;
+import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
@@ -143,6 +145,26 @@ public final class Execution implements AutoCloseable {
   public Aggregation aggregationOfMany(Plan.Aggregate aggregate) {
     return new HashAggregation(
         aggregate, KeyTable.ofMany(Expr.types(aggregate.keys())), compiler, scratch, 0);
+  }
+
+  /**
+   * Makes each row a group of its own, with keys and states. Where few rows share a group, and a
+   * sort will bring those together anyway, that spares a hash table.
+   */
+  public Batches statesOfEachRow(Plan.Aggregate aggregate, Batches input) {
+    UnaryOperator<Batch> keys = projection(aggregate.keys());
+    GroupStates states = states(aggregate.calls());
+    return Stride.map(
+        input,
+        aggregate.exprs(),
+        rows -> {
+          int[] each = Vectors.ascending(rows.rows());
+          states.clear();
+          states.ensure(rows.rows());
+          QueryTask.footprint().hold(() -> states.add(rows, each, each, rows.rows()));
+          return Vectors.beside(
+              keys.apply(rows), new Batch(rows.rows(), states.states(0, rows.rows())));
+        });
   }
 
   /** The states of some calls, for groups that the caller numbers. */

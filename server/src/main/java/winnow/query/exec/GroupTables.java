@@ -11,6 +11,7 @@ import winnow.query.exec.function.Compiler;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.KeyTable;
+import winnow.query.exec.vector.Streams;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;

@@ -16,6 +16,7 @@ import winnow.query.exec.function.Compiler;
 import winnow.query.exec.function.Conjunction;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.Dictionaries;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;

@@ -16,6 +16,7 @@ import winnow.query.exec.function.Conjunction;
 import winnow.query.exec.function.FunctionErrors;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.HeldVectors;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.exec.window.WindowRun;
 import winnow.query.plan.Datum;

@@ -10,6 +10,7 @@ import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.memory.SpillFile;
 import winnow.query.exec.vector.HeldVectors;
+import winnow.query.exec.vector.Streams;
 
 /** Rows that are kept for reading more than once: in memory while it lasts, then on disk. */
 public final class RowSpool implements AutoCloseable {

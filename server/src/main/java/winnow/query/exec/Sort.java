@@ -20,6 +20,7 @@ import winnow.query.exec.memory.SpillFile;
 import winnow.query.exec.vector.HeldVectors;
 import winnow.query.exec.vector.RowOrder;
 import winnow.query.exec.vector.Sorter;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.exec.window.WindowSort;
 import winnow.query.plan.Expr;

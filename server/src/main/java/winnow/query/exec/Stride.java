@@ -13,6 +13,7 @@ import winnow.base.row.WinnowException;
 import winnow.query.exec.function.HashParts;
 import winnow.query.exec.function.KeyFilter;
 import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 

@@ -5,8 +5,6 @@ import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import winnow.base.host.Disk;
-import winnow.base.host.DiskRoom;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.MemoryPool;
@@ -47,7 +45,7 @@ public final class Workspace {
 
   private Workspace(Host host, IntSupplier ownCores) {
     this(
-        host.disk(),
+        new SpillFolder(host.disk(), host.room()),
         host.settings(),
         host.meters(),
         host.memoryBytes(),
@@ -57,7 +55,7 @@ public final class Workspace {
   }
 
   Workspace(
-      Disk disk,
+      SpillFolder folder,
       Settings settings,
       MeterRegistry meters,
       long heapBytes,
@@ -69,7 +67,7 @@ public final class Workspace {
     MemoryPool pool =
         new MemoryPool(
             settings.getLong(Setting.EXEC_MEMORY_BYTES, Math.max(shareBytes, LARGEST_ROW_BYTES)));
-    folder = new SpillFolder(disk, DiskRoom.keptFromQueries(disk, settings));
+    this.folder = folder;
     long spillBytes = settings.getLong(Setting.EXEC_SPILL_BYTES, shareBytes * 3 / 4);
     this.resources =
         new QueryResources(pool, shareBytes, folder, spillBytes, cores, ownCores, clock);

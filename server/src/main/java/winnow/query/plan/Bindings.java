@@ -24,4 +24,8 @@ public record Bindings(
   public static Bindings ofSettings(Map<String, String> settings) {
     return new Bindings(new Batch(1, List.of()), 0, ZoneOffset.UTC.getId(), 0, 0, settings);
   }
+
+  public Bindings withSettings(Map<String, String> others) {
+    return new Bindings(arguments, watermark, zone, nowMicros, statementMicros, others);
+  }
 }

@@ -361,7 +361,8 @@ public sealed interface Plan {
 
   /**
    * Adds whether a located loser differs from its winner. The input ends with the loser's values of
-   * these columns of the table, and then the place.
+   * these columns of the table, and then the place. If one of them is dropped, the loser's sequence
+   * number comes before them.
    */
   record Compare(Plan input, Table table, List<Integer> columns) implements OnWinners {
     @Override

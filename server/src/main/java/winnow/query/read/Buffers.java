@@ -1,7 +1,10 @@
 package winnow.query.read;
 
-import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import winnow.query.schedule.FairQueue;
+import winnow.query.schedule.Priority;
+import winnow.query.schedule.WorkKind;
 
 /**
  * The memory of a coordinator's pages, for the reads' loop. When those that have arrived use it up,
@@ -19,7 +22,7 @@ final class Buffers {
 
   private final long budgetBytes;
   private final int rowPageBytes;
-  private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+  private final FairQueue<Runnable> queued = new FairQueue<>();
   private long heldBytes;
   private long expectedBytes;
 
@@ -52,11 +55,13 @@ final class Buffers {
 
   /**
    * Runs the task, which sends a request, as soon as its answer has room. An aggregate of few rows
-   * may pass the queue, into a reserve.
+   * may pass the queue, into a reserve. In the queue, priorities share the room by their weights.
    */
-  void expect(int bytes, boolean aggregates, Runnable send) {
+  void expect(int bytes, boolean aggregates, Priority priority, Runnable send) {
+    WorkKind kind = new WorkKind(priority, 0);
     Runnable admitted =
         () -> {
+          queued.charge(kind, bytes);
           expectedBytes += bytes;
           send.run();
         };
@@ -65,7 +70,7 @@ final class Buffers {
     if (bytes == 0 || overtakes || (queued.isEmpty() && expectedBytes < budgetBytes)) {
       admitted.run();
     } else {
-      queued.addLast(admitted);
+      queued.add(kind, 0, admitted);
     }
   }
 
@@ -80,7 +85,7 @@ final class Buffers {
 
   void admitQueued() {
     while (!queued.isEmpty() && expectedBytes < budgetBytes) {
-      queued.removeFirst().run();
+      Objects.requireNonNull(queued.poll()).run();
     }
   }
 

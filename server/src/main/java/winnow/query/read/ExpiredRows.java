@@ -3,15 +3,15 @@ package winnow.query.read;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.cluster.ledger.catalog.TableLifetime;
+import winnow.cluster.ledger.catalog.TimeSpan;
 import winnow.query.plan.Plan;
 import winnow.rows.segment.Condition;
 import winnow.verdict.shard.KeyLookup;
 
-/** What a table's {@link RowFloor} hides from a read, and which reads it refuses. */
+/** What a table's {@link ExpiryBound} hides from a read, and which reads it refuses. */
 public final class ExpiredRows {
   private ExpiredRows() {}
 
@@ -25,7 +25,7 @@ public final class ExpiredRows {
     if (scan.mode() == Plan.Mode.KEYS) {
       return 0;
     }
-    RowFloor floor = state.catalog().floorOf(scan.table().id());
+    ExpiryBound floor = state.catalog().floorOf(scan.table().id());
     if (!floor.isWholeAt(watermark)) {
       TimeSpan freed = floor.freedTimes();
       if (firstSeq < floor.freed() && freed != null && ReadPlan.mayPass(freed, scan, pushdown)) {
@@ -47,7 +47,7 @@ public final class ExpiredRows {
     Pushdown pushdown = Pushdown.of(scan);
     if (mayPassSpentKeys(pushdown, lifetime) && pushdown.firstSeq() < lifetime.floor().freed()) {
       throw new WinnowException(
-          RowFloor.EXPIRED,
+          ExpiryBound.EXPIRED,
           "keys that this read needs at watermark " + watermark + " have been forgotten since",
           "Read at a later watermark, or only the keys from %s on."
               .formatted(lifetime.closed().text(scan.table(), bound)));
@@ -80,7 +80,7 @@ public final class ExpiredRows {
   /** The key index keeps expired winners. To a read at this watermark they are absent. */
   public static KeyLookup.Winners hide(
       LedgerState state, long watermark, long table, KeyLookup.Winners winners) {
-    RowFloor floor = state.catalog().floorOf(table);
+    ExpiryBound floor = state.catalog().floorOf(table);
     if (floor.seq() == 0) {
       return winners;
     }

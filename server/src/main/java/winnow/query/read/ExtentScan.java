@@ -3,6 +3,7 @@ package winnow.query.read;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,13 @@ import org.slf4j.LoggerFactory;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WideNumerics;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.plan.Plan;
+import winnow.rows.segment.ColdBytes;
+import winnow.rows.segment.ColdColumns;
 import winnow.rows.segment.Condition;
 import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
@@ -36,14 +41,23 @@ final class ExtentScan implements AutoCloseable {
   private static final int FEW_ROWS = 2 << 20;
   private static final int SHORT_MORSEL_WINDOWS = 8;
 
-  /** This node's copy cannot be read, so another holder has to. */
+  /**
+   * This node's copy cannot be read, so another holder has to, unless it only awaits cold bytes.
+   */
   static final class Unreadable extends RuntimeException {
     private static final long serialVersionUID = 1;
     private final transient Page.Lack lack;
 
-    Unreadable(Page.Lack lack) {
+    private final boolean awaitsBytes;
+
+    Unreadable(Page.Lack lack, boolean awaitsBytes) {
       super(lack.reason(), null, false, false);
       this.lack = lack;
+      this.awaitsBytes = awaitsBytes;
+    }
+
+    boolean awaitsBytes() {
+      return awaitsBytes;
     }
 
     Page.Lack lack() {
@@ -134,6 +148,7 @@ final class ExtentScan implements AutoCloseable {
               Copy opened = copy();
               return opened.rows() instanceof Segment segment
                       && piece.rows() == segment.rows()
+                      && !needsOnlyItsStub(segment)
                       && endRow(opened) - firstRow(opened) == segment.rows()
                   ? totaling.find(segment, outdated(opened), latest.totalsOf(piece.extent()))
                   : null;
@@ -157,7 +172,8 @@ final class ExtentScan implements AutoCloseable {
     int to = from;
     int windows = morselWindows();
     boolean sparse = piece.ranges().length > 2;
-    for (; to < limit && windows > 0; to = windowOf(to) + Segment.WINDOW_ROWS) {
+    int ready = from < limit ? readyUntil(source, from, limit) : limit;
+    for (; to < ready && windows > 0; to = windowOf(to) + Segment.WINDOW_ROWS) {
       windows -= !sparse && source.sieve.mayPass(windowOf(to)) ? 1 : 0;
     }
     int end = to >= limit ? piece.end() : to;
@@ -165,6 +181,33 @@ final class ExtentScan implements AutoCloseable {
     boolean pruned = start == piece.start() && from >= limit && isFirstOfExtent;
     return new Morsel(
         this, source, pipeline, piece.within(start, end), from, Math.min(to, limit), pruned);
+  }
+
+  /** A morsel that met missing bytes would spoil all that its worker has made. */
+  private int readyUntil(Source open, int from, int to) {
+    ColdColumns cold = open.copy.rows() instanceof Segment segment ? coldColumns(segment) : null;
+    if (cold == null) {
+      return to;
+    }
+    IntFunction<Selection> rowsIn =
+        window ->
+            open.sieve.mayPass(window)
+                ? Selection.within(
+                    piece.ranges(),
+                    Math.max(from, window),
+                    Math.min(to, window + Segment.WINDOW_ROWS))
+                : Selection.NONE;
+    return guarded(() -> cold.readyUntil(from, to, rowsIn));
+  }
+
+  /** Its totals are in the bucket, which such a scan can do without. */
+  private boolean needsOnlyItsStub(Segment segment) {
+    ColdColumns cold = coldColumns(segment);
+    return cold != null && cold.isEmpty();
+  }
+
+  private @Nullable ColdColumns coldColumns(Segment segment) {
+    return segment.coldColumns(pipeline.scan().columns());
   }
 
   private int morselWindows() {
@@ -186,14 +229,18 @@ final class ExtentScan implements AutoCloseable {
     }
     int[] stored = Arrays.copyOf(wanted, count);
     Batch values = guarded(() -> open.sieve.read(stored, rows, supply));
-    if (stored.length == places.length) {
+    Table schema = pipeline.scan().table();
+    if (stored.length == places.length && held >= schema.fields().size()) {
       return values;
     }
     List<Column> all = new ArrayList<>(places.length);
     int taken = 0;
     for (int place : places) {
       int column = columns.get(place);
-      all.add(column >= 0 && column < held ? values.column(taken++) : derive(open, column, rows));
+      all.add(
+          column >= 0 && column < held
+              ? WideNumerics.inFormOf(Plan.Scan.typeOf(schema, column), values.column(taken++))
+              : derive(open, column, rows));
     }
     return new Batch(rows.count(), all);
   }
@@ -211,7 +258,8 @@ final class ExtentScan implements AutoCloseable {
       } else if (cause.state().equals(SqlState.INTERNAL)) {
         LOG.error("Reading extent {} failed", piece.extent(), error);
       }
-      throw new Unreadable(new Page.Lack(piece.extent(), damaged, cause.getMessage()));
+      throw new Unreadable(
+          new Page.Lack(piece.extent(), damaged, cause.getMessage()), ColdBytes.areAwaited(cause));
     }
   }
 
@@ -295,7 +343,8 @@ final class ExtentScan implements AutoCloseable {
 
   /** The filter's, and a top-N's bound so far, unless that would drop NULLs that come first. */
   private List<Condition> conditionsFor(Rows rows) {
-    List<Condition> conditions = pipeline.pushdown().conditions();
+    List<Condition> conditions =
+        pipeline.pushdown().conditions().stream().map(one -> asStored(one, rows)).toList();
     Cutoff cutoff = pipeline.cutoff();
     int column = cutoff == null ? -1 : pipeline.scan().columns().get(cutoff.place());
     Condition bound =
@@ -308,6 +357,13 @@ final class ExtentScan implements AutoCloseable {
       return conditions;
     }
     return Stream.concat(Stream.of(bound), conditions.stream()).toList();
+  }
+
+  private Condition asStored(Condition condition, Rows rows) {
+    return condition instanceof Condition.AnyBytes(int column, List<byte[]> values)
+            && pipeline.scan().table().holdsLongs(column, rows.columnCount())
+        ? new Condition.AnyLong(column, WideNumerics.asLongs(values))
+        : condition;
   }
 
   /** A column that was added later is NULL here, so no row passes. */

@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.query.exec.Execution;
-import winnow.query.exec.Streams;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.RowWidths;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 

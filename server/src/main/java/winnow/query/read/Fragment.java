@@ -1,5 +1,6 @@
 package winnow.query.read;
 
+import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +32,30 @@ public record Fragment(
   public static final String ANALYZE = "winnow.analyze";
 
   private static final String WHOLE = "winnow.whole";
+  private static final String UNRELAYED = "winnow.unrelayed";
+  private static final String YIELDS = "winnow.yields";
 
-  /** The settings of a read whose rows many wait for, and that takes all of them at once. */
-  public static final Map<String, String> STEP =
-      Map.of(Priority.SETTING, Priority.HIGH.word(), WHOLE, "on");
+  /** The settings of a short read whose rows many wait for, and that takes all of them at once. */
+  public static final Map<String, String> STEP = takenWhole(Priority.HIGH);
 
   public Fragment(Plan plan, Bindings bindings, List<List<Batch>> inputs) {
     this(plan, bindings, inputs, null);
+  }
+
+  /** The settings of a read whose consumer wants all of it, in as few pages and rows as may be. */
+  public static Map<String, String> takenWhole(Priority priority) {
+    return Map.of(Priority.SETTING, priority.word(), WHOLE, "on");
+  }
+
+  /**
+   * The same settings, for one of hundreds of long reads that run at once. It asks a few holders at
+   * a time, in an order of its own, and no relay holds or merges their pages.
+   */
+  public static Map<String, String> unrelayed(Map<String, String> settings) {
+    return ImmutableMap.<String, String>builder()
+        .putAll(settings)
+        .put(UNRELAYED, "on")
+        .buildOrThrow();
   }
 
   public static Fragment of(Plan plan, Bindings bindings) {
@@ -46,6 +64,16 @@ public record Fragment(
 
   public Fragment with(Sketch added) {
     return new Fragment(plan, bindings, inputs, added);
+  }
+
+  /** The same, one priority lower. What its expressions see of the session stays as it is. */
+  Fragment yielding() {
+    Map<String, String> settings =
+        ImmutableMap.<String, String>builder()
+            .putAll(bindings.settings())
+            .put(YIELDS, "on")
+            .buildKeepingLast();
+    return new Fragment(plan, bindings.withSettings(settings), inputs, sketch);
   }
 
   /** A piece of its plan, with only the inputs that this reads. */
@@ -89,15 +117,24 @@ public record Fragment(
 
   /** The kind of work that it is, whatever its rows. */
   public WorkKind kind() {
-    return new WorkKind(Priority.of(bindings.settings()), WorkKind.shapeOf(plan));
+    return new WorkKind(priority(), WorkKind.shapeOf(plan));
   }
 
-  boolean aggregates() {
+  Priority priority() {
+    Priority own = Priority.of(bindings.settings());
+    return bindings.settings().containsKey(YIELDS) ? own.lower() : own;
+  }
+
+  public boolean aggregates() {
     return plan instanceof Plan.Aggregate || sketch != null;
   }
 
   boolean isTakenWhole() {
     return bindings.settings().containsKey(WHOLE);
+  }
+
+  boolean isUnrelayed() {
+    return bindings.settings().containsKey(UNRELAYED);
   }
 
   boolean isOneGroup() {

@@ -15,6 +15,7 @@ import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Setting;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.overlay.Routes;
@@ -35,6 +36,7 @@ final class Holder {
   private static final WorkKind ROW_FETCH = new WorkKind(Priority.HIGH, 0);
 
   private static final int MAX_DEFAULT_THREADS = 16;
+  private static final int ASIDE_PER_SLOW_TURN = 4;
   private static final int CORES_PER_LOOKUP_THREAD = 4;
 
   /** What all of a holder's turns use. */
@@ -45,6 +47,10 @@ final class Holder {
       Tails tails,
       KeyRanges keyRanges,
       LatestRows latest) {
+    Shared with(Store other) {
+      return new Shared(host, other, workspace, tails, keyRanges, latest);
+    }
+
     /** For one scan of the latest rows. */
     Shared with(Map<Long, SupersededSet> sets) {
       return new Shared(
@@ -60,6 +66,7 @@ final class Holder {
   private final Scheduler scans;
   private final Scheduler lookups;
 
+  private final SlowReads slowReads;
   private final Set<Turn> turns = ConcurrentHashMap.newKeySet();
 
   /** A cancel may overtake its request, which travels in another lane. */
@@ -96,6 +103,8 @@ final class Holder {
     int few = Math.clamp(host.cores() / CORES_PER_LOOKUP_THREAD, 1, MAX_DEFAULT_THREADS / 2);
     scans = new Scheduler(host, "scan", cores, threads);
     lookups = new Scheduler(host, "lookup", cores, () -> few);
+    slowReads =
+        new SlowReads(host::nowMillis, Math.max(1, scans.mostAside() / ASIDE_PER_SLOW_TURN));
     rows = new RowFetch(host, loop, ledger, store, this::fetchRow);
   }
 
@@ -157,9 +166,29 @@ final class Holder {
 
   private CompletableFuture<Page> answer(
       Shared used, Scheduler scheduler, LedgerState state, ScanRequest request) {
-    return request.fragment().inputs().isEmpty()
-        ? run(new Turn(used, scheduler, state, request, null))
-        : runJoins(used, scheduler, state, request);
+    return used.store.withColdRows(
+        store -> attempt(used.with(store), scheduler, state, request),
+        page -> page.withheld() || !page.covered().isEmpty(),
+        Runnable::run);
+  }
+
+  private CompletableFuture<Page> attempt(
+      Shared used, Scheduler scheduler, LedgerState state, ScanRequest request) {
+    boolean slow = slowReads.enter(request.read());
+    return CompletableFuture.completedFuture(request.fragment().inputs().isEmpty())
+        .thenCompose(
+            plain ->
+                plain
+                    ? run(new Turn(used, scheduler, state, request, null), slow)
+                    : runJoins(used, scheduler, state, request, slow))
+        .whenComplete(
+            (_, error) -> {
+              if (slow) {
+                slowReads.leave();
+              } else if (error != null && SlowReads.isNoPlace(WinnowException.of(error))) {
+                slowReads.add(request.read());
+              }
+            });
   }
 
   /** The coordinator asks again for the pieces whose sets do not fit this turn. */
@@ -180,17 +209,17 @@ final class Holder {
   }
 
   private CompletableFuture<Page> runJoins(
-      Shared used, Scheduler scheduler, LedgerState state, ScanRequest request) {
+      Shared used, Scheduler scheduler, LedgerState state, ScanRequest request, boolean slow) {
     KeptJoins.OfRead joins = keptJoins.borrow(request);
     Supplier<Turn> turn = () -> new Turn(used, scheduler, state, request, joins);
     return CompletableFuture.supplyAsync(turn, Runnable::run)
         .thenCompose(
             first ->
-                run(first)
+                run(first, slow)
                     .exceptionallyCompose(
                         error ->
                             first.overran()
-                                ? run(turn.get())
+                                ? run(turn.get(), slow)
                                 : CompletableFuture.failedFuture(error)))
         .whenComplete(
             (page, _) ->
@@ -207,12 +236,12 @@ final class Holder {
     keptJoins.cancel(read);
   }
 
-  private CompletableFuture<Page> run(Turn turn) {
+  private CompletableFuture<Page> run(Turn turn, boolean slow) {
     turns.add(turn);
     if (cancelled.getIfPresent(turn.read()) != null) {
       turn.cancelIfOf(turn.read());
     }
-    return turn.start().whenComplete((_, _) -> turns.remove(turn));
+    return turn.start(slow).whenComplete((_, _) -> turns.remove(turn));
   }
 
   void run(WorkKind kind, Runnable step) {

@@ -6,18 +6,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Effort;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
+import winnow.query.exec.RowFilter;
 import winnow.rows.segment.Supply;
 
 /**
  * Runs a fragment over this node's own copies, on the threads that use its rows. Unlike a {@link
- * Read} it makes no pages, so the rows stay in the processor's cache, and each thread sets its
- * operators up once. Safe from any thread.
+ * ScanCoordinator} it makes no pages, so the rows stay in the processor's cache, and each thread
+ * sets its operators up once. Safe from any thread.
  */
 public final class LocalScan {
   /** A thread passes its groups on when they take this much, or this part of the pool. */
@@ -126,6 +128,7 @@ public final class LocalScan {
   /** One thread's rows, from morsel after morsel. */
   private final class Scanned implements Batches {
     private final Supply supply = Supply.reusing();
+    private final Supplier<RowFilter> residual = pipeline.residualFilter();
     private final BatchPace pace;
     private @Nullable ExtentScan extent;
     private @Nullable Morsel morsel;
@@ -173,7 +176,7 @@ public final class LocalScan {
     private void resume(@Nullable Morsel next) {
       morsel = next;
       if (next != null) {
-        next.until(() -> true, null, supply, pace);
+        next.until(() -> true, null, supply, pace, residual);
       }
     }
   }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
@@ -56,6 +58,7 @@ final class Morsel implements Batches {
   private Cutoff.@Nullable Best best;
   private Supply supply = Supply.FRESH;
   private final Supply keySupply = Supply.reusing();
+  private @Nullable Supplier<RowFilter> workersFilter;
   private @Nullable RowFilter residual;
 
   private Selection pending = Selection.NONE;
@@ -102,7 +105,12 @@ final class Morsel implements Batches {
    * Its rows, for a worker. They end early when the page is full, and go on from there next time.
    */
   Batches until(
-      BooleanSupplier full, Cutoff.@Nullable Best soFar, Supply arrays, BatchPace ifCostly) {
+      BooleanSupplier full,
+      Cutoff.@Nullable Best soFar,
+      Supply arrays,
+      BatchPace ifCostly,
+      Supplier<RowFilter> filter) {
+    workersFilter = filter;
     pace = pipeline.isCostly() ? ifCostly : null;
     supply = arrays;
     pageIsFull = full;
@@ -277,8 +285,7 @@ final class Morsel implements Batches {
   }
 
   private @Nullable Batch readFiltered(Selection rows) {
-    residual =
-        residual == null ? pipeline.execution().filter(pipeline.pushdown().residual()) : residual;
+    residual = Objects.requireNonNull(workersFilter).get();
     List<Column> all =
         new ArrayList<>(Collections.nCopies(pipeline.scan().columns().size(), Vectors.UNREAD));
     Batch values = read(tested, rows);

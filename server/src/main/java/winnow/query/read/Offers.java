@@ -55,7 +55,7 @@ final class Offers {
 
   /** Offers a scan to some holders of all its rows in turn. The last may not refuse. */
   static CompletableFuture<Page> ask(Host host, List<Integer> holders, ScanRequest request) {
-    long timeoutMillis = host.patience().millis(Read.CALL_TIMEOUT_MILLIS);
+    long timeoutMillis = host.patience().millis(ScanCoordinator.CALL_TIMEOUT_MILLIS);
     if (holders.size() == 1) {
       return host.network().call(holders.getFirst(), request, timeoutMillis);
     }

@@ -1,9 +1,11 @@
 package winnow.query.read;
 
+import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,9 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
 import winnow.query.exec.Execution;
-import winnow.query.exec.Streams;
+import winnow.query.exec.RowFilter;
 import winnow.query.exec.Stride;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
@@ -171,8 +174,12 @@ final class Pipeline {
     return pushdown;
   }
 
-  Execution execution() {
-    return execution;
+  /**
+   * What is left of the scan's filter, for one worker. It remembers its results for a dictionary's
+   * entries, so it serves all of that worker's morsels.
+   */
+  Supplier<RowFilter> residualFilter() {
+    return Suppliers.memoize(() -> execution.filter(pushdown.residual()));
   }
 
   /** The places, in the scan's columns, of those that anything after the filter reads. */
@@ -259,13 +266,15 @@ final class Pipeline {
     return firstRows != null && firstRows.areTooLarge();
   }
 
-  /** Merges the workers' groups when they are few, and so likely to be the same ones. */
+  /**
+   * Merges the workers' groups when they are few, and so likely to be the same ones. Very many are
+   * left to a query's coordinator, which merges on several threads. A keeper sorts them on one.
+   */
   List<Batch> combine(List<Batch> batches, long scannedRows) {
     long rows = batches.stream().mapToLong(Batch::rows).sum();
+    int most = fragment.isTakenWhole() ? Integer.MAX_VALUE : MAX_COMBINED_ROWS;
     boolean few =
-        rows
-                <= Math.clamp(
-                    scannedRows / ROWS_PER_COMMON_GROUP, Vectors.BATCH_ROWS, MAX_COMBINED_ROWS)
+        rows <= Math.clamp(scannedRows / ROWS_PER_COMMON_GROUP, Vectors.BATCH_ROWS, most)
             || !fragment.aggregates();
     return few ? fragment.merge(execution, batches) : batches;
   }

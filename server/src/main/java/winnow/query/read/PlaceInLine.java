@@ -19,7 +19,7 @@ final class PlaceInLine {
 
   private record Line(int keeper, WorkKind kind) {}
 
-  private final Reads.Shared shared;
+  private final ReadService.Shared shared;
   private final long read;
   private final Fragment fragment;
   private @Nullable Line line;
@@ -27,7 +27,7 @@ final class PlaceInLine {
   private long deadlineMillis;
   private int entries;
 
-  PlaceInLine(Reads.Shared shared, long read, Fragment fragment) {
+  PlaceInLine(ReadService.Shared shared, long read, Fragment fragment) {
     this.shared = shared;
     this.read = read;
     this.fragment = fragment;
@@ -37,9 +37,13 @@ final class PlaceInLine {
     return waits;
   }
 
-  /** If the read has to wait, {@code started} runs when it no longer does. */
+  /**
+   * If the read has to wait, {@code started} runs when it no longer does. A keeper's never has to.
+   * Keepers are few, each has few reads, and those last as long as it takes to sort their pages. In
+   * one line, most of a projection's slices would stand idle.
+   */
   void enter(ReadPlan plan, Runnable started) {
-    if (shared.routes().isDirect() || plan.rows() < LEAST_ROWS) {
+    if (shared.routes().isDirect() || fragment.isTakenWhole() || plan.rows() < LEAST_ROWS) {
       return;
     }
     // The scans of one query have a line each, as have those that read only newer rows.

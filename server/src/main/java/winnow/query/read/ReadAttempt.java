@@ -48,7 +48,8 @@ final class ReadAttempt {
    *     the others, all of which are in its row
    */
   static List<ReadAttempt> throughRelays(
-      Collection<ReadAttempt> attempts, Routes routes, boolean twoLevels) {
+      Collection<ReadAttempt> attempts, ReadService.Shared shared, boolean twoLevels) {
+    Routes routes = shared.routes();
     Map<Integer, List<ReadAttempt>> columns = new TreeMap<>();
     for (ReadAttempt each : attempts) {
       columns.computeIfAbsent(routes.columnOf(each.node), _ -> new ArrayList<>()).add(each);
@@ -57,7 +58,7 @@ final class ReadAttempt {
         twoLevels && columns.size() > FEW_COLUMNS ? (int) Math.round(Math.sqrt(columns.size())) : 1;
     return Lists.partition(List.copyOf(columns.values()), together).stream()
         .map(some -> some.stream().flatMap(List::stream).toList())
-        .flatMap(shares -> through(routes.cornerTo(shares.getLast().node), 0, shares).stream())
+        .flatMap(shares -> through(shared.relayTo(shares.getLast().node), 0, shares).stream())
         .toList();
   }
 
@@ -87,7 +88,7 @@ final class ReadAttempt {
   }
 
   /** Sends the request, for the rows that are still missing if it goes through a relay. */
-  CompletableFuture<Page> send(Reads.Shared shared, ScanRequest request, Tiling tiling) {
+  CompletableFuture<Page> send(ReadService.Shared shared, ScanRequest request, Tiling tiling) {
     hops = shared.routes().hopsTo(node);
     sentMillis = shared.host().nowMillis();
     if (relayed.isEmpty()) {
@@ -102,11 +103,11 @@ final class ReadAttempt {
         .call(
             node,
             new Relay.Ask(request.of(List.of()), shares),
-            shared.host().patience().millis(Read.CALL_TIMEOUT_MILLIS));
+            shared.host().patience().millis(ScanCoordinator.CALL_TIMEOUT_MILLIS));
   }
 
   /** The node and, on the overlay, some others that hold all of its rows. */
-  private List<Integer> takers(Reads.Shared shared) {
+  private List<Integer> takers(ReadService.Shared shared) {
     // Under strain all holders are busy, and refusals would only add work.
     if (takers.size() == 1
         && !needs.isEmpty()

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Seats;
@@ -52,10 +53,12 @@ final class ReadPlacement {
 
   private final Ledger ledger;
   private final Network network;
+  private final IntPredicate isSlow;
   private final Map<Integer, long[]> loads = new HashMap<>();
   private final Map<Integer, List<Need>> placed = new LinkedHashMap<>();
 
-  private ReadPlacement(Ledger ledger, Network network) {
+  private ReadPlacement(Ledger ledger, Network network, IntPredicate isSlow) {
+    this.isSlow = isSlow;
     this.ledger = ledger;
     this.network = network;
   }
@@ -67,11 +70,12 @@ final class ReadPlacement {
    *
    * @param smallRows once several nodes are asked, an extent of up to this many rows joins one of
    *     those if it can, since a request costs about as much as reading them
+   * @param isSlow tells the nodes that count as lagging, though the ledger has not marked them
    * @return by node; under {@link Network#NOBODY}, those that have failed on all their holders
    */
   static Map<Integer, List<Need>> place(
-      List<Need> needs, int smallRows, Ledger ledger, Network network) {
-    ReadPlacement placement = new ReadPlacement(ledger, network);
+      List<Need> needs, int smallRows, Ledger ledger, Network network, IntPredicate isSlow) {
+    ReadPlacement placement = new ReadPlacement(ledger, network, isSlow);
     boolean local = needs.stream().mapToLong(need -> need.rows).sum() <= LOCAL_ROWS;
     Map<Integer, Long> rowsByGroup = new HashMap<>();
     Seats seats = ledger.state().cluster().seats();
@@ -134,7 +138,8 @@ final class ReadPlacement {
   private long[] loadOf(Integer node) {
     long[] load = loads.get(node);
     if (load == null) {
-      load = new long[] {SUSPECT * Routes.delayRank(ledger.state().cluster(), network, node)};
+      int rank = Routes.delayRank(ledger.state().cluster(), network, node);
+      load = new long[] {SUSPECT * (rank == 0 && isSlow.test(node) ? 1 : rank)};
       loads.put(node, load);
     }
     return load;

@@ -1,6 +1,7 @@
 package winnow.query.read;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,8 +15,8 @@ import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.TimeSpan;
 import winnow.cluster.ledger.Volumes;
+import winnow.cluster.ledger.catalog.TimeSpan;
 import winnow.query.plan.Plan;
 import winnow.rows.segment.Condition;
 import winnow.verdict.shard.KeyLookup;
@@ -125,9 +126,17 @@ public record ReadPlan(
       long watermark,
       long table,
       Map<Long, RoaringBitmap> offsets) {
+    Map<Long, ReadPiece> pieces = new LinkedHashMap<>();
+    offsets.forEach((extent, listed) -> pieces.put(extent, ReadPiece.at(extent, listed.toArray())));
+    return ofPieces(volumes, state, watermark, table, pieces);
+  }
+
+  /** Just these rows, by extent. They are below the watermark. */
+  public static CompletableFuture<ReadPlan> ofPieces(
+      Volumes volumes, LedgerState state, long watermark, long table, Map<Long, ReadPiece> pieces) {
     requireReadable(state, watermark, table);
     return volumes
-        .holders(state, table, offsets.keySet())
+        .holders(state, table, pieces.keySet())
         .thenApply(
             holders ->
                 new ReadPlan(
@@ -136,22 +145,20 @@ public record ReadPlan(
                     state.catalog().floorOf(table).firstKeptAt(watermark),
                     watermark,
                     table,
-                    partsAt(offsets, holders)));
+                    partsAt(pieces, holders)));
   }
 
   private static List<Part> partsAt(
-      Map<Long, RoaringBitmap> offsets, Map<Long, List<Integer>> holdersByExtent) {
+      Map<Long, ReadPiece> pieces, Map<Long, List<Integer>> holdersByExtent) {
     List<Part> parts = new ArrayList<>();
-    offsets.forEach(
-        (extent, listed) -> {
+    pieces.forEach(
+        (extent, piece) -> {
           List<Integer> holders = holdersByExtent.getOrDefault(extent, List.of());
           if (holders.isEmpty()) {
             throw new WinnowException(
-                SqlState.DATA_CORRUPTED,
-                "the key index names extent " + extent + ", which is unknown");
+                SqlState.DATA_CORRUPTED, "an index names extent " + extent + ", which is unknown");
           }
-          parts.add(
-              new Part(ReadPiece.at(extent, listed.toArray()), Homes.byHash(extent, holders)));
+          parts.add(new Part(piece, Homes.byHash(extent, holders)));
         });
     return parts;
   }

@@ -131,7 +131,7 @@ final class Relay {
             .call(
                 asked.node,
                 new Ask(request, asked.shares),
-                host.patience().millis(Read.CALL_TIMEOUT_MILLIS));
+                host.patience().millis(ScanCoordinator.CALL_TIMEOUT_MILLIS));
   }
 
   private void answered(Asked asked, @Nullable Page page, @Nullable Throwable error) {
@@ -139,7 +139,10 @@ final class Relay {
       return;
     }
     WinnowException cause = error == null ? null : WinnowException.of(error);
-    if (cause != null && !cause.state().equals(SqlState.UNAVAILABLE) && !Read.isOfOneDisk(cause)) {
+    if (cause != null
+        && !cause.state().equals(SqlState.UNAVAILABLE)
+        && !SlowReads.isNoPlace(cause)
+        && !ScanCoordinator.isOfOneDisk(cause)) {
       result.completeExceptionally(cause);
     }
     if (page != null) {

@@ -18,6 +18,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Storage;
 import winnow.cluster.ledger.Volumes;
 import winnow.cluster.overlay.Routes;
 import winnow.query.plan.Plan;
@@ -26,11 +27,14 @@ import winnow.rows.store.Store;
 
 /**
  * The short way to one winner that the key index has named, with no plan. A slow holder is raced by
- * the next. A caller for whom one fails makes a {@link Read}, which also reports damage.
+ * the next. A caller for whom one fails makes a {@link ScanCoordinator}, which also reports damage.
  */
 public final class RowFetch {
   /** Larger rows would hold up the urgent lane. */
   private static final int MAX_ROW_BYTES = 64 << 10;
+
+  /** Each holder that is asked for a cold row makes its own requests to the bucket. */
+  private static final long COLD_HEDGE_MILLIS = 500;
 
   /** The columns are as in a {@link Plan.Scan} of winners. */
   public record Ask(long table, long extent, int offset, long seq, int[] columns)
@@ -83,13 +87,15 @@ public final class RowFetch {
     long startMillis = host.nowMillis();
     CompletableFuture<Batch> row = new CompletableFuture<>();
     race(order, 0, ask, row);
-    return row.whenComplete((_, _) -> hedge.note(host.nowMillis() - startMillis));
+    return isCold(ask)
+        ? row
+        : row.whenComplete((_, _) -> hedge.note(host.nowMillis() - startMillis));
   }
 
   private void race(List<Integer> holders, int turn, Ask ask, CompletableFuture<Batch> row) {
     int holder = holders.get(turn);
     host.network()
-        .call(holder, ask, Read.CALL_TIMEOUT_MILLIS)
+        .call(holder, ask, ScanCoordinator.CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (found, error) -> {
               if (error == null) {
@@ -107,7 +113,7 @@ public final class RowFetch {
   private void raceLater(List<Integer> holders, int turn, Ask ask, CompletableFuture<Batch> row) {
     Loop.Timer next =
         loop.after(
-            hedge.millisAfter(turn),
+            isCold(ask) ? COLD_HEDGE_MILLIS : hedge.millisAfter(turn),
             () -> {
               if (!routes.seemsUp(holders.get(turn - 1)) || host.patience().retries().spend(1)) {
                 race(holders, turn, ask, row);
@@ -119,8 +125,16 @@ public final class RowFetch {
   }
 
   CompletableFuture<Batch> answer(Ask ask) {
+    return store.withColdRows(copies -> read(copies, ask), _ -> true, reader);
+  }
+
+  private boolean isCold(Ask ask) {
+    return ask.seq < Storage.coldIn(ledger.state(), ask.table);
+  }
+
+  private CompletableFuture<Batch> read(Store copies, Ask ask) {
     LedgerState state = ledger.state();
-    try (Copy copy = store.open(state, ask.table, ask.extent)) {
+    try (Copy copy = copies.open(state, ask.table, ask.extent)) {
       Table table = state.catalog().table(ask.table);
       if (table == null
           || ask.offset >= copy.seqs().rows()

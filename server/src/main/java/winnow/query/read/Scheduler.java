@@ -84,15 +84,20 @@ final class Scheduler {
   }
 
   /** For a running step, which calls {@link #rejoin} at its end. False if too many have. */
-  boolean standAside() {
+  boolean standAside(boolean hasPlace) {
     synchronized (this) {
-      if (aside >= host.memoryBytes() / HEAP_PER_STEP_ASIDE) {
+      if (!hasPlace && aside >= mostAside()) {
         return false;
       }
       aside++;
     }
     wake();
     return true;
+  }
+
+  /** Beside those that have a place among the {@link SlowReads}. */
+  int mostAside() {
+    return Math.toIntExact(host.memoryBytes() / HEAP_PER_STEP_ASIDE);
   }
 
   synchronized void rejoin() {

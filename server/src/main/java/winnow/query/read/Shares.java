@@ -20,7 +20,11 @@ public final class Shares {
             .collect(Collectors.toMap(ReadPiece::extent, piece -> piece));
     Map<Integer, ReadPlan> shares = new LinkedHashMap<>();
     ReadPlacement.place(
-            plan.parts().stream().map(ReadPlacement.Need::new).toList(), 0, ledger, network)
+            plan.parts().stream().map(ReadPlacement.Need::new).toList(),
+            0,
+            ledger,
+            network,
+            _ -> false)
         .forEach(
             (holder, needs) -> {
               List<ReadPlan.Part> parts =

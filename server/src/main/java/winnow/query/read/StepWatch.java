@@ -11,16 +11,21 @@ import winnow.query.exec.memory.QueryTask;
 final class StepWatch implements QueryTask.Overseer {
   private static final long SLOW_MILLIS = 25;
 
-  /** With no room to stand aside, a step is refused after this. */
+  /** With no room to stand aside, a step gives up its batch after this. */
   private static final long STUCK_MILLIS = 500;
 
   private final Scheduler scheduler;
   private final long deadlineMillis;
+
+  /** Whether its turn has come among the {@link SlowReads}. */
+  private final boolean hasPlace;
+
   private long progressMillis;
   private boolean aside;
 
   /** By the deadline, whoever asked for the work has given up. */
-  StepWatch(Scheduler scheduler, long deadlineMillis) {
+  StepWatch(Scheduler scheduler, long deadlineMillis, boolean hasPlace) {
+    this.hasPlace = hasPlace;
     this.scheduler = scheduler;
     this.deadlineMillis = deadlineMillis;
   }
@@ -39,10 +44,9 @@ final class StepWatch implements QueryTask.Overseer {
       throw new WinnowException(SqlState.UNAVAILABLE, "the scan took too long over a few rows");
     }
     if (!aside && nowMillis - progressMillis >= SLOW_MILLIS) {
-      aside = scheduler.standAside();
+      aside = scheduler.standAside(hasPlace);
       if (!aside && nowMillis - progressMillis >= STUCK_MILLIS) {
-        throw new WinnowException(
-            new SqlState("53000"), "too many slow scans are running at once", "Try again later.");
+        throw SlowReads.noPlace();
       }
     }
     return aside;

@@ -14,17 +14,18 @@ final class Stragglers {
 
   /** How long an attempt may take if the others are quick, and if they are slow too. */
   private record Allowance(long millis, long longestMillis) {
-    static Allowance of(ScanRequest request, boolean relayed) {
+    static Allowance of(ScanRequest request, boolean relayed, boolean cold) {
       if (request.isLookup()) {
         return new Allowance(LOOKUP_MILLIS, LAG * LOOKUP_MILLIS);
       }
       // A relay gets the time to leave a straggler of its own behind.
       long newRowsMillis = relayed ? 2 * NEW_ROWS_MILLIS : NEW_ROWS_MILLIS;
-      return new Allowance(request.isShortTail() ? newRowsMillis : SCAN_MILLIS, LAG * SCAN_MILLIS);
+      boolean hasty = request.isShortTail() || (cold && !relayed);
+      return new Allowance(hasty ? newRowsMillis : SCAN_MILLIS, LAG * SCAN_MILLIS);
     }
   }
 
-  private final Reads.Shared shared;
+  private final ReadService.Shared shared;
   private final Patience patience;
   private final Set<ReadAttempt> awaited;
   private final Consumer<ReadAttempt> lags;
@@ -38,7 +39,7 @@ final class Stragglers {
    * @param isSilent is told of a node that is given up
    */
   Stragglers(
-      Reads.Shared shared,
+      ReadService.Shared shared,
       Set<ReadAttempt> awaited,
       Consumer<ReadAttempt> lags,
       Consumer<ReadAttempt> isSilent) {
@@ -50,14 +51,30 @@ final class Stragglers {
   }
 
   void sent(ReadAttempt attempt, ScanRequest request) {
-    Allowance allowance = Allowance.of(request, !attempt.relayed.isEmpty());
+    Allowance allowance =
+        Allowance.of(request, !attempt.relayed.isEmpty(), shared.cold().include(attempt.node));
     attempt.timer = shared.loop().after(Probes.PAUSE_MILLIS, () -> watch(attempt, allowance));
   }
 
-  void answered(ReadAttempt attempt) {
+  void answered(ReadAttempt attempt, Page page) {
+    measure(attempt, page.stats().cpuMicros() / attempt.toHolders().size());
     answers++;
+    shared.cold().answered(attempt.node);
     patience.retries().succeeded();
     slowestMillis = Math.max(slowestMillis, waitedMillis(attempt));
+  }
+
+  /** A relay's page tells of each holder only whether it was left behind. */
+  void relayed(ReadAttempt relay, int holder, boolean isLeftBehind) {
+    shared.holderSpeeds().note(holder, isLeftBehind ? waitedMillis(relay) : 0, 0);
+  }
+
+  private void measure(ReadAttempt attempt, long cpuMicros) {
+    // Of several that were offered the rows, it is not known which took them.
+    if (attempt.takers.size() == 1) {
+      (attempt.relayed.isEmpty() ? shared.holderSpeeds() : shared.relaySpeeds())
+          .note(attempt.node, waitedMillis(attempt), cpuMicros);
+    }
   }
 
   private long waitedMillis(ReadAttempt attempt) {
@@ -67,6 +84,7 @@ final class Stragglers {
   private void watch(ReadAttempt attempt, Allowance allowance) {
     long waited = waitedMillis(attempt);
     if (awaited.contains(attempt) && lagsBehind(allowance, waited) && mayReplace(attempt)) {
+      measure(attempt, 0);
       lags.accept(attempt);
     }
     if (!awaited.contains(attempt)) {

@@ -7,13 +7,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
+import winnow.base.row.Kind;
 import winnow.base.row.LongColumn;
+import winnow.base.row.Table;
 import winnow.query.exec.Execution;
 import winnow.query.exec.RowFilter;
+import winnow.query.exec.function.Coercions;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.AggregateCall;
 import winnow.query.plan.Expr;
@@ -41,6 +45,7 @@ final class Totaling {
   /** One column of state: a sum or a count of a measure, or with none, a count of rows. */
   private record State(boolean sums, int measure) {}
 
+  private final Table table;
   private final Plan.Mode mode;
   private final List<Condition> conditions;
   private final Execution execution;
@@ -60,6 +65,7 @@ final class Totaling {
       Execution execution,
       boolean countsLosers) {
     this.countsLosers = countsLosers;
+    this.table = scan.table();
     this.mode = scan.mode();
     this.conditions = pushdown.conditions();
     this.execution = execution;
@@ -105,6 +111,10 @@ final class Totaling {
   /** Null if the segment lacks the totals that it would take. */
   @Nullable Found find(
       Segment segment, @Nullable OutdatedRows outdated, OutdatedTotals.OfSegment sums) {
+    if (Stream.concat(columnsRead.stream(), conditions.stream().map(Condition::column))
+        .anyMatch(column -> table.holdsLongs(column, segment.columnCount()))) {
+      return null;
+    }
     Set<Integer> read = new HashSet<>(columnsRead);
     List<Condition> tested = new ArrayList<>();
     RoaringBitmap omitted = new RoaringBitmap();
@@ -185,7 +195,8 @@ final class Totaling {
       return false;
     }
     Expr argument = call.arguments().isEmpty() ? Expr.Literal.TRUE : call.arguments().getFirst();
-    int column = argument instanceof Expr.Ref ref ? scan.columns().get(ref.index()) : -1;
+    int column =
+        withoutWidening(argument) instanceof Expr.Ref ref ? scan.columns().get(ref.index()) : -1;
     boolean neverNull =
         argument instanceof Expr.Literal literal
             ? !literal.isNull()
@@ -205,6 +216,15 @@ final class Totaling {
       states.add(new State(false, measures.indexOf(column)));
     }
     return true;
+  }
+
+  /** Integers are summed as numerics, and a projection's calls say so. */
+  private static Expr withoutWidening(Expr argument) {
+    return argument instanceof Expr.Cast(Expr value, _)
+            && value.type().kind().isInteger()
+            && argument.equals(Coercions.toKind(value, Kind.NUMERIC))
+        ? value
+        : argument;
   }
 
   private static Column columnOf(State state, Batch groups) {

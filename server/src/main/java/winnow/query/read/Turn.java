@@ -10,15 +10,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
-import winnow.query.exec.Streams;
+import winnow.query.exec.RowFilter;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.QueryTask;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.schedule.WorkKind;
 import winnow.rows.segment.Segment;
@@ -52,9 +54,13 @@ final class Turn {
   /** A request up to this size is not counted, so that it is never refused. */
   private static final long SMALL_REQUEST_BYTES = 64 << 10;
 
+  /** A turn ends when so many extents await their cold bytes. */
+  private static final int MOST_COLD_EXTENTS = 32;
+
   /** One thread's share. What it made counts only together with the rows it covered. */
   private final class Worker {
-    final StepWatch watch = new StepWatch(scheduler, arrivalMillis + Read.CALL_TIMEOUT_MILLIS);
+    final StepWatch watch =
+        new StepWatch(scheduler, arrivalMillis + ScanCoordinator.CALL_TIMEOUT_MILLIS, hasSlowPlace);
     final QueryTask task = new QueryTask(execution.scratch(), kind, watch);
     final Sink sink = pipeline.sink(request.pageBytes());
     final BatchPace pace =
@@ -63,6 +69,7 @@ final class Turn {
             sink,
             hopesForShortRows ? Segment.WINDOW_ROWS : pipeline.batchRows());
     final Supply supply = pipeline.supply();
+    final Supplier<RowFilter> residual = pipeline.residualFilter();
     final Cutoff.@Nullable Best best =
         pipeline.cutoff() == null ? null : pipeline.cutoff().forWorker();
     final List<ReadPiece> covered = new ArrayList<>();
@@ -142,6 +149,7 @@ final class Turn {
   private final AtomicLong pageBytes = new AtomicLong();
   private final long arrivalMillis;
   private volatile boolean cancelled;
+  private volatile boolean hasSlowPlace;
 
   // Guarded by this.
   private final ExtentQueue extents;
@@ -155,6 +163,7 @@ final class Turn {
   private int workers = 1;
   private int enlisted = 1;
   private int contributors;
+  private int coldExtents;
   private long busyMillis;
   private long firstStepMillis = Long.MAX_VALUE;
 
@@ -213,7 +222,9 @@ final class Turn {
     return request.read();
   }
 
-  CompletableFuture<Page> start() {
+  /** With a place among the {@link SlowReads}, it has one worker, which can always stand aside. */
+  CompletableFuture<Page> start(boolean withSlowPlace) {
+    hasSlowPlace = withSlowPlace;
     scheduler.submit(kind, place, () -> step(new Worker()));
     return result;
   }
@@ -236,7 +247,7 @@ final class Turn {
     } catch (ExtentScan.Unreadable unreadable) {
       // Its sink may hold part of a morsel, so all that it covered is asked for again.
       WinnowException refusal = worker.task.refusal();
-      stop(refusal == null ? unreadable.lack() : null, refusal);
+      stop(refusal == null && !unreadable.awaitsBytes() ? unreadable.lack() : null, refusal);
     } catch (RuntimeException | StackOverflowError error) {
       stop(null, WinnowException.of(error));
     } catch (OutOfMemoryError error) {
@@ -306,7 +317,7 @@ final class Turn {
       totals = totaling == null ? null : extent.takeTotals(totaling);
       morsel = extent.nextMorsel();
     } catch (ExtentScan.Unreadable unreadable) {
-      noteLack(unreadable.lack());
+      note(unreadable);
       return false;
     }
     if (totaling != null && totals != null) {
@@ -332,7 +343,8 @@ final class Turn {
     worker.heldBackBytes = 0;
     pipeline.feed(
         Streams.map(
-            morsel.until(worker::mustStop, worker.best, worker.supply, worker.pace),
+            morsel.until(
+                worker::mustStop, worker.best, worker.supply, worker.pace, worker.residual),
             worker::countHeldBack),
         worker.sink,
         worker::checkOverrun);
@@ -355,7 +367,7 @@ final class Turn {
    * spent would repay it. On a busy node, more would only add work.
    */
   private synchronized void enlist() {
-    if (!scheduler.hasThreadFor(kind.priority())) {
+    if (hasSlowPlace || !scheduler.hasThreadFor(kind.priority())) {
       return;
     }
     if (extents.hasWork()
@@ -379,9 +391,14 @@ final class Turn {
     firstStepMillis = Math.min(firstStepMillis, stepMillis);
     // Threads beyond the cores are there for other requests, and give this one no more time.
     int threads = Math.min(scheduler.threads(), Math.max(enlisted, shared.host().cores()));
+    // Starved threads would repeat the common groups more often. But relays wait by the clock.
+    long workedMillis =
+        pipeline.aggregates() && !shared.host().patience().isLargeCluster()
+            ? stats.cpuMicros() / 1000
+            : busyMillis;
     stopping |=
         full
-            || busyMillis >= (pipeline.aggregates() ? GROUPS_TURN_MILLIS : TURN_MILLIS) * threads
+            || workedMillis >= (pipeline.aggregates() ? GROUPS_TURN_MILLIS : TURN_MILLIS) * threads
             || now - firstStepMillis >= MAX_AGE_MILLIS;
     return !stopping;
   }
@@ -405,8 +422,12 @@ final class Turn {
     contributors += made.isEmpty() ? 0 : 1;
   }
 
-  private synchronized void noteLack(Page.Lack lack) {
-    lacking.add(lack);
+  private synchronized void note(ExtentScan.Unreadable unreadable) {
+    if (unreadable.awaitsBytes()) {
+      stopping |= ++coldExtents >= MOST_COLD_EXTENTS;
+    } else {
+      lacking.add(unreadable.lack());
+    }
   }
 
   private synchronized void stop(Page.@Nullable Lack lack, @Nullable WinnowException error) {

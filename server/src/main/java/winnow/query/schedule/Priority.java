@@ -22,6 +22,11 @@ public enum Priority {
     return valueOf(settings.getOrDefault(SETTING, "normal").toUpperCase(Locale.ROOT));
   }
 
+  /** The next one down, or the lowest. */
+  public Priority lower() {
+    return this == HIGH ? NORMAL : LOW;
+  }
+
   /** Settings that name only this. */
   public Map<String, String> asSettings() {
     return Map.of(SETTING, word());

@@ -2,11 +2,8 @@ package winnow.query.schedule;
 
 import java.util.concurrent.atomic.LongAdder;
 import winnow.base.host.Host;
-import winnow.base.net.Addresses;
-import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member;
 
 /**
  * How many threads may scan on this node now. While no rows arrive, that is one for each core.
@@ -74,7 +71,7 @@ public final class ReaderCores {
   private synchronized void sample() {
     long now = host.nowMillis();
     LedgerState state = ledger.state();
-    int nodes = nodesHere(state.cluster());
+    int nodes = host.cores() == 1 ? 1 : state.cluster().nodesOnMachineOf(ledger.self());
     own = Math.max(1, host.cores() / nodes);
     if (state.watermark() > watermark || state.order().numbered() > state.watermark()) {
       fedMillis = now;
@@ -94,24 +91,5 @@ public final class ReaderCores {
     besideFeeds = Math.max(besideFeeds, Math.ceilDiv(own, 2));
     threads = now - fedMillis < QUIET_MILLIS ? besideFeeds : host.cores();
     sampledMillis = now;
-  }
-
-  private int nodesHere(Cluster cluster) {
-    if (host.cores() == 1) {
-      return 1;
-    }
-    String here =
-        cluster.active().stream()
-            .filter(member -> member.id() == ledger.self())
-            .map(ReaderCores::machineOf)
-            .findAny()
-            .orElse("");
-    return (int)
-        Math.max(
-            1, cluster.active().stream().map(ReaderCores::machineOf).filter(here::equals).count());
-  }
-
-  private static String machineOf(Member member) {
-    return Addresses.host(member.place().link());
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ final class Block {
   /** Each value of a function that returns rows. */
   record Each(Rel rows, Expr value) implements Wanted {}
 
+  /** A further value of the rows of the select list's {@link Each}. */
+  record Beside(Ref each, Expr value) implements Wanted {}
+
   private record Repeat(
       Term written, List<?> use, Names names, @Nullable List<Expr> arguments, Expr value) {}
 
@@ -70,6 +74,8 @@ final class Block {
   private final List<Expr> impliedWholes = new ArrayList<>();
   private final Draws draws;
   private @Nullable Ref rowFunction;
+  private @Nullable Term firstUnnested;
+  private @Nullable ArrayZip zip;
 
   Block(BindingContext statement) {
     this(statement, Map.of());
@@ -113,6 +119,29 @@ final class Block {
   /** Gives the select list's function that returns rows other rows, before they are supplied. */
   void replaceRowFunction(Each rows) {
     wanted.put(Objects.requireNonNull(rowFunction).index(), rows);
+  }
+
+  /** Says that the function that returns rows is the unnest of this array. */
+  void noteUnnested(Term array) {
+    firstUnnested = array;
+  }
+
+  /**
+   * The elements of a further array, which advance with those of the first. Null if there is none.
+   *
+   * @param numbered gives an array's elements and their places
+   */
+  @Nullable Ref wantInStep(Term array, Function<Term, Bound> numbered) {
+    if (firstUnnested == null || rowFunction == null) {
+      return null;
+    }
+    if (zip == null) {
+      zip = new ArrayZip(statement.variables());
+      zip.add(numbered.apply(firstUnnested));
+    }
+    Ref element = zip.add(numbered.apply(array));
+    replaceRowFunction(new Each(zip.rows(), zip.first()));
+    return want(new Beside(rowFunction, element), element.type());
   }
 
   Ref want(Windowed value) {
@@ -242,7 +271,7 @@ final class Block {
         case Scalar(Rel rows, Expr result) -> addReads(rows, result, read);
         case Any(Rel rows, Expr test) -> addReads(rows, test, read);
         case Exists(Rel rows) -> addReads(rows, Expr.Literal.TRUE, read);
-        case Windowed _, Each _ -> {}
+        case Windowed _, Each _, Beside _ -> {}
       }
     }
     return read;
@@ -259,14 +288,15 @@ final class Block {
       case Scalar(Rel rows, Expr result) -> Guards.mayFail(rows) || Guards.mayFail(result);
       case Any(Rel rows, Expr test) -> Guards.mayFail(rows) || Guards.mayFail(test);
       case Exists(Rel rows) -> Guards.mayFail(rows);
-      case Windowed _, Each _ -> false;
+      case Windowed _, Each _, Beside _ -> false;
     };
   }
 
   boolean readsAggregate(Expr expr) {
     BitSet read = readBy(expr);
     for (Wanted value : wantedBy(expr)) {
-      if (value instanceof Each(Rel rows, Expr each)) {
+      Wanted own = value instanceof Beside(Ref each, _) ? wanted(each) : value;
+      if (own instanceof Each(Rel rows, Expr each)) {
         addReads(rows, each, read);
       }
     }

@@ -109,15 +109,37 @@ record CallBinder(TermBinder terms) {
   }
 
   private Expr eachRow(Term.Call call) {
-    if (!terms.clause().equals("SELECT") || terms.block().rowFunction() != null) {
+    boolean inList = terms.clause().equals("SELECT");
+    Term array =
+        call.name().equals("unnest") && call.arguments().size() == 1
+            ? call.arguments().getFirst()
+            : null;
+    Expr inStep = inList && array != null ? terms.block().wantInStep(array, this::numbered) : null;
+    if (inStep != null) {
+      return inStep;
+    } else if (!inList || terms.block().rowFunction() != null) {
       throw Tokens.unsupported("a set-returning function other than one in a select list or FROM");
     }
     Bound rows = new RowFunctions(terms).rows(call, false);
     if (terms.block().rowFunction() != null) {
       throw Tokens.unsupported("a set-returning function inside another");
     }
+    if (array != null) {
+      terms.block().noteUnnested(array);
+    }
     Expr value = rows.outputs().getFirst();
     return terms.block().want(new Block.Each(rows.rel(), value), value.type());
+  }
+
+  private Bound numbered(Term array) {
+    Bound rows = new RowFunctions(terms).numbered(array);
+    Block block = terms.block();
+    if (rows.rel().free().stream()
+        .mapToObj(free -> block.wanted(new Expr.Ref(free, Type.BOOL)))
+        .anyMatch(value -> value instanceof Block.Each || value instanceof Block.Beside)) {
+      throw Tokens.unsupported("a set-returning function inside another");
+    }
+    return rows;
   }
 
   private void requireGroups() {

@@ -7,7 +7,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ValueReader;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.View;
 import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;

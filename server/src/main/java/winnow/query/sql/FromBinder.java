@@ -118,7 +118,7 @@ final class FromBinder {
 
   private Rows join(QuerySyntax.Join join, Scope lateral) {
     Rows left = bind(join.left(), lateral);
-    Rows right = bind(join.right(), lateral.inner(left.names()));
+    Rows right = bind(Introspection.rightOf(join), lateral.inner(left.names()));
     JoinKind kind = JoinKind.valueOf(join.kind().toUpperCase(Locale.ROOT));
     if (kind != JoinKind.INNER
         && kind != JoinKind.LEFT

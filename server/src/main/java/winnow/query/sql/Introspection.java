@@ -72,6 +72,43 @@ record Introspection(TermBinder terms) {
     return term instanceof Term.Name(List<String> parts) ? parts.getLast() : "";
   }
 
+  /** The right side of a join. Drivers learn of arrays by joining each type to its functions. */
+  static QuerySyntax.From rightOf(QuerySyntax.Join join) {
+    QuerySyntax.From right = join.right();
+    QuerySyntax.Aliased aliased =
+        right instanceof QuerySyntax.Aliased given
+            ? given
+            : new QuerySyntax.Aliased(right, "pg_proc", List.of());
+    return aliased.from() instanceof QuerySyntax.Named named
+            && named.name().equals("pg_proc")
+            && (named.schema() == null || named.schema().equals("pg_catalog"))
+            && join.on() instanceof Term.Operator(_, List<Term> compared)
+            && compared.stream().anyMatch(one -> FUNCTION_COLUMNS.contains(columnName(one)))
+        ? new QuerySyntax.Aliased(
+            new QuerySyntax.Named("pg_catalog", "_type_functions"),
+            aliased.name(),
+            aliased.columns())
+        : right;
+  }
+
+  /** The type to announce for a result's column from the catalog, where drivers decode by it. */
+  static Type announced(QuerySyntax query, String name, Type type) {
+    if (type.equals(Type.TEXT) && (name.equals("indkey") || name.equals("indoption"))) {
+      return Type.INT2_VECTOR;
+    }
+    boolean listsNames =
+        type.equals(Type.TEXT_ARRAY)
+            && query.body() instanceof QuerySyntax.Select select
+            && select.items().stream()
+                .anyMatch(
+                    item ->
+                        name.equals(item.alias())
+                            && item.term() instanceof Call call
+                            && call.name().equals("array_agg")
+                            && columnName(call.arguments().getFirst()).equals("attname"));
+    return listsNames ? Type.NAME_ARRAY : type;
+  }
+
   static Type type(TypeName name) {
     Type type = name.array() ? null : TYPES.get(name.name());
     return type != null ? type : Types.resolve(name);
@@ -133,6 +170,12 @@ record Introspection(TermBinder terms) {
           Expr.Literal.of(digits.getFirst(), Type.INT4));
     }
     Type type = type(cast.type());
+    if (operand instanceof Term.Cast(Term text, TypeName bits)
+        && bits.name().equals("bit")
+        && !bits.array()
+        && (type.kind() == Kind.INT4 || type.kind() == Kind.INT8)) {
+      return bitsAs(type, Typing.typed(terms.bind(text)), bits.modifiers());
+    }
     if (operand instanceof Term.Cast(Term inner, TypeName via) && NAMED_OIDS.contains(via.name())) {
       if (inner instanceof Term.Text(String name) && BuiltIns.oid(name) != null) {
         return Typing.cast(terms.bind(type.kind().isText() ? inner : operand), type);
@@ -142,6 +185,18 @@ record Introspection(TermBinder terms) {
       return Typing.cast(type.kind().isText() ? apply("_" + via.name() + "_name", oid) : oid, type);
     }
     return Typing.cast(terms.bind(operand), type);
+  }
+
+  /** There is no type bit, but checksums pass through it on their way from a text to a number. */
+  private static Expr bitsAs(Type integer, Expr text, List<Integer> length) {
+    int bits = length.isEmpty() ? 1 : length.getFirst();
+    if (!text.type().kind().isText() || length.size() > 1 || bits < 1) {
+      throw Tokens.unsupported("type bit", "Only text::bit(n)::bigint or ::integer can use it.");
+    }
+    return Exprs.call(
+        "bits as " + integer.kind().sqlName(),
+        Typing.cast(text, Type.TEXT),
+        Expr.Literal.of(bits, Type.INT4));
   }
 
   private Expr oidOf(String type, Expr name) {

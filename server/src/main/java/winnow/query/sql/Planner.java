@@ -82,7 +82,13 @@ public final class Planner {
     Tables.requireReadable(plan, schemas.catalog().names());
     List<Field> fields = new ArrayList<>();
     for (int i = 0; i < outputs.size(); i++) {
-      fields.add(new Field(bound.names().get(i), outputs.get(i).type(), false));
+      String name = bound.names().get(i);
+      Type type = outputs.get(i).type();
+      fields.add(
+          new Field(
+              name,
+              statement.readsCatalog() ? Introspection.announced(query, name, type) : type,
+              false));
     }
     ExactKeys exact = new ExactKeys();
     return new Planned(

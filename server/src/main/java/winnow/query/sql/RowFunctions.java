@@ -1,6 +1,7 @@
 package winnow.query.sql;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.query.exec.Typing;
+import winnow.query.exec.function.ArrayCasts;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Expr.Ref;
 import winnow.query.plan.WindowCall;
@@ -21,7 +23,12 @@ import winnow.query.sql.syntax.Tokens;
 /** Binds the functions that return rows. */
 final class RowFunctions {
   static final Set<String> NAMES =
-      Set.of("generate_series", "unnest", "string_to_table", "regexp_split_to_table");
+      Set.of(
+          "generate_series",
+          "unnest",
+          "string_to_table",
+          "regexp_split_to_table",
+          "pg_partition_ancestors");
 
   private final BindingContext statement;
   private final Scope scope;
@@ -46,6 +53,18 @@ final class RowFunctions {
     if (view != null) {
       return new QueryBinder(statement).bind(view, Scope.EMPTY).computed(statement.variables());
     }
+    Term.Call call = function.call();
+    if (call.name().equals("unnest") && call.arguments().size() > 1) {
+      ArrayZip zip = new ArrayZip(statement.variables());
+      List<Expr> outputs = new ArrayList<>();
+      call.arguments().forEach(array -> outputs.add(zip.add(numbered(array))));
+      List<String> names = new ArrayList<>(Collections.nCopies(outputs.size(), call.name()));
+      if (function.ordinality()) {
+        outputs.add(zip.place());
+        names.add("ordinality");
+      }
+      return new Bound(zip.rows(), outputs, names);
+    }
     Bound rows = rows(function.call(), function.ordinality());
     if (!function.ordinality()) {
       return new Bound(rows.rel(), List.of(rows.outputs().getFirst()), List.of(name));
@@ -65,17 +84,31 @@ final class RowFunctions {
         List.of(name, "ordinality"));
   }
 
+  /** An array's elements, and their places. */
+  Bound numbered(Term array) {
+    return table(new QuerySyntax.Function(Term.Call.of("unnest", array), true), "unnest");
+  }
+
   /** The first output is the value. Those of a written array may have their place as a second. */
   Bound rows(Term.Call call, boolean numbered) {
     if (!NAMES.contains(call.name())) {
       return new QueryBinder(statement).values(List.of(List.of(call)), scope);
+    }
+    if (call.name().equals("pg_partition_ancestors")) {
+      return none("int8");
     }
     List<Term> values =
         call.name().equals("unnest") && call.arguments().size() == 1
             ? ArrayTerms.elements(call.arguments().getFirst())
             : null;
     if (values == null) {
-      return expand(call);
+      return call.name().equals("unnest")
+              && call.arguments().size() == 1
+              && call.arguments().getFirst() instanceof Term.Cast(Term.Parameter sent, var type)
+              && type.array()
+              && Types.kind(type.name()) != null
+          ? elementsAs(sent, type)
+          : expand(call);
     }
     if (!values.isEmpty()) {
       return written(values, numbered);
@@ -83,7 +116,26 @@ final class RowFunctions {
     if (!(call.arguments().getFirst() instanceof Term.Cast(Term _, Term.TypeName type))) {
       throw Tokens.unsupported("unnest of an empty array without a type");
     }
-    Term none = new Term.Cast(new Term.Null(), Term.TypeName.of(type.name()));
+    return none(type.name());
+  }
+
+  /** An array has only casts that change no element, so any other is made of each element. */
+  private Bound elementsAs(Term.Parameter sent, Term.TypeName array) {
+    Type type = Types.resolve(new Term.TypeName(array.name(), array.modifiers(), false));
+    Expr given = binder(new Block(statement)).bind(sent);
+    Term bare = new Term.Cast(sent, new Term.TypeName(array.name(), List.of(), true));
+    boolean changes =
+        given.type().element() != null && ArrayCasts.lossless(given, type.kind()) == null;
+    Bound rows = expand(Term.Call.of("unnest", changes ? sent : bare));
+    Expr value = rows.outputs().getFirst();
+    if (changes || !array.modifiers().isEmpty()) {
+      value = value.type().kind().isText() ? read(value, type) : Typing.cast(value, type);
+    }
+    return new Bound(rows.rel(), List.of(value), rows.names());
+  }
+
+  private Bound none(String type) {
+    Term none = new Term.Cast(new Term.Null(), Term.TypeName.of(type));
     Bound one = new QueryBinder(statement).values(List.of(List.of(none)), scope);
     return new Bound(new Rel.Filter(one.rel(), Expr.Literal.FALSE), one.outputs(), one.names());
   }
@@ -138,13 +190,17 @@ final class RowFunctions {
       throw Tokens.unsupported("unnest of anything but one array");
     }
     Bound texts = expand(input, "unnest", List.of(Typing.cast(arguments.getFirst(), Type.TEXT)));
-    Expr text = texts.outputs().getFirst();
-    // A key would take a cast to date for the query's own, and not look at how the array was read.
-    Expr value =
-        element.kind() == Kind.DATE
-            ? Typing.exactly(new Expr.Cast(text, element))
-            : Typing.cast(text, element);
-    return new Bound(texts.rel(), List.of(value), texts.names());
+    return new Bound(
+        texts.rel(), List.of(read(texts.outputs().getFirst(), element)), texts.names());
+  }
+
+  /**
+   * A key would take a cast to date for the query's own, and not look at how the array was read.
+   */
+  private static Expr read(Expr text, Type type) {
+    return type.kind() == Kind.DATE
+        ? Typing.exactly(new Expr.Cast(text, type))
+        : Typing.cast(text, type);
   }
 
   private List<Expr> split(String function, List<Expr> arguments) {

@@ -2,9 +2,9 @@ package winnow.query.sql;
 
 import java.util.function.ToLongFunction;
 import winnow.base.row.Table;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Indexes;
 import winnow.query.exec.function.KnownNames;
-import winnow.query.sql.catalog.RelationOids;
 
 /**
  * The tables that a query may name.
@@ -26,6 +26,7 @@ public record Schemas(Catalog catalog, SystemTables system, ToLongFunction<Table
         || (schema.equals("public")
             && (catalog.views().get(name) != null
                 || hasRelation("pg_catalog", name)
+                || Indexes.tableOf(catalog, name) != null
                 || catalog
                     .tables()
                     .containsKey(name.replaceFirst(RelationOids.KEY_SUFFIX + "$", ""))));

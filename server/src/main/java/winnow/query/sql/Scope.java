@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.View;
 import winnow.query.plan.Expr;
 import winnow.query.sql.syntax.Tokens;
 

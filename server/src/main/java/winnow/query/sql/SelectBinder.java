@@ -150,10 +150,11 @@ final class SelectBinder {
    * In PostgreSQL, a function that returns rows runs after a sort that does not need its values.
    */
   private static boolean expandsLast(Block block, List<SortKey> order, List<Expr> distinctOn) {
-    Expr.Ref each = block.rowFunction();
-    return each != null
+    return block.rowFunction() != null
         && !order.isEmpty()
-        && !Exprs.reads(Rel.concat(SortKey.values(order), distinctOn)).get(each.index());
+        && Rel.concat(SortKey.values(order), distinctOn).stream()
+            .flatMap(key -> block.wantedBy(key).stream())
+            .noneMatch(value -> value instanceof Block.Each || value instanceof Block.Beside);
   }
 
   /**

@@ -179,6 +179,10 @@ final class SelectStage {
             case Block.Any(Rel subquery, Expr test) ->
                 rows.any(inside(subquery), takeSought(subquery, test), guard);
             case Block.Windowed windowed -> window((Ref) expr, windowed);
+            case Block.Beside(Ref each, Expr other) -> {
+              var _ = take(each, Place.OPERAND);
+              yield other;
+            }
             case Block.Each(Rel values, Expr each) -> {
               rows.join(
                   JoinKind.INNER, drawnForEachRow(take(values, Place.OPERAND)), Expr.Literal.TRUE);

@@ -34,7 +34,7 @@ final class SubqueryShape {
       case Block.Scalar(Rel rows, Expr only) -> add(value, rows, only);
       case Block.Any(Rel rows, Expr test) -> add(value, rows, test);
       case Block.Exists(Rel rows) -> add(value, rows, Expr.Literal.TRUE);
-      case Block.Windowed _, Block.Each _ -> {}
+      case Block.Windowed _, Block.Each _, Block.Beside _ -> {}
     }
     return parts;
   }

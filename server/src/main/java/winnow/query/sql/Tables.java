@@ -10,11 +10,13 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.Relations;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.PastNames;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.cluster.ledger.catalog.UnsavedKeys;
+import winnow.cluster.ledger.catalog.View;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Expr;
 import winnow.query.plan.Expr.Ref;
 import winnow.query.plan.Plan;
 import winnow.query.plan.Plan.Mode;
@@ -140,18 +142,13 @@ final class Tables {
     catalog.names().requireReadable(Relations.requireId(catalog, name), written);
     Table table = catalog.tables().get(name);
     View view = mode == Mode.WINNERS ? catalog.views().get(name) : null;
-    PastNames names =
-        source == null ? catalog.names() : new PastNames(catalog, PastNames.Moment.NOW);
-    Rows rows = table != null ? scan(table, mode, names) : view != null ? expand(view) : null;
+    Rows rows = table != null ? scan(table, mode, source) : view != null ? expand(view) : null;
     if (rows == null) {
       return null;
     }
     statement.noteRelation(name, scope.view() != null);
-    if (source == null) {
-      return rows;
-    }
-    if (table != null && mode == Mode.KEYS) {
-      return rows.as(written, table.key().stream().sorted().map(source.columns()::get).toList());
+    if (source == null || table != null) {
+      return source == null ? rows : rows.as(written, List.of());
     }
     List<Names.Column> columns = new ArrayList<>(rows.names().columns());
     columns.subList(source.columns().size(), Relations.require(catalog, name).size()).clear();
@@ -220,7 +217,11 @@ final class Tables {
     };
   }
 
-  private Rows scan(Table table, Mode mode, PastNames past) {
+  /** A scan always has today's types, so a column of the past is cast to the one that it had. */
+  private Rows scan(Table table, Mode mode, View.@Nullable Source source) {
+    Catalog catalog = statement.schemas().catalog();
+    PastNames past =
+        source == null ? catalog.names() : new PastNames(catalog, PastNames.Moment.NOW);
     if (mode == Mode.LATEST && !table.isVersioned()) {
       throw new WinnowException(
           SqlState.UNDEFINED_TABLE,
@@ -237,10 +238,12 @@ final class Tables {
     List<Ref> variables =
         statement.variables().fresh(columns.stream().map(at -> Scan.typeOf(table, at)).toList());
     List<Names.Column> names = new ArrayList<>();
-    for (PastNames.ColumnName own : past.columns(table)) {
+    for (PastNames.ColumnName own : source == null ? past.columns(table) : columnsOf(source)) {
       if (mode != Mode.KEYS || table.key().contains(own.position())) {
-        names.add(
-            new Names.Column(own.name(), variables.get(own.position()), own.later(), own.later()));
+        Ref stored = variables.get(own.position());
+        Type type = catalog.names().typeOf(table, own.position());
+        Expr value = type.equals(stored.type()) ? stored : Typing.cast(stored, type);
+        names.add(new Names.Column(own.name(), value, own.later(), own.later()));
       }
     }
     for (int at = table.fields().size(); at < columns.size(); at++) {
@@ -248,5 +251,12 @@ final class Tables {
       names.add(new Names.Column(name, variables.get(at), mode.dropsLosers()));
     }
     return new Rows(new Rel.Scan(table, mode, columns, variables), new Names(List.of(), names));
+  }
+
+  private static List<PastNames.ColumnName> columnsOf(View.Source source) {
+    return IntStream.range(0, source.columns().size())
+        .mapToObj(at -> new PastNames.ColumnName(source.columns().get(at), at, false))
+        .filter(column -> !column.name().isEmpty())
+        .toList();
   }
 }

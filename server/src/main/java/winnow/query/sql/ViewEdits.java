@@ -16,7 +16,7 @@ import winnow.base.value.ArrayText;
 import winnow.base.value.Identifiers;
 import winnow.base.value.ValueReader;
 import winnow.base.value.ValueWriter;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.View;
 import winnow.query.exec.function.QuotedTimes;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.QuerySyntax;

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.value.Identifiers;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.Relations;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.PastNames;
+import winnow.cluster.ledger.catalog.Relations;
+import winnow.cluster.ledger.catalog.View;
 import winnow.query.plan.Plan.Mode;
 import winnow.query.sql.ViewEdits.Edit;
 import winnow.query.sql.syntax.QueryParser;
@@ -184,13 +184,17 @@ public final class ViewText {
     List<String> items = new ArrayList<>();
     Table table = catalog.table(source.id());
     for (int i = 0; i < former.size(); i++) {
-      if (mode == Mode.KEYS && table != null && !table.key().contains(i)) {
+      if (former.get(i).isEmpty()
+          || (mode == Mode.KEYS && table != null && !table.key().contains(i))) {
         continue;
       }
       boolean renamed = !former.get(i).equals(now.get(i));
-      items.add(quote(now.get(i)) + (renamed ? " AS " + quote(former.get(i)) : ""));
+      // A column can be dropped under a view that names it, but never reads it.
+      String value = now.get(i).isEmpty() ? "NULL::" + fields.get(i).type() : quote(now.get(i));
+      items.add(value + (renamed ? " AS " + quote(former.get(i)) : ""));
       changed.addAll(renamed ? List.of(former.get(i), now.get(i)) : List.of());
     }
+    changed.removeIf(String::isEmpty);
     if (starred ? changed.isEmpty() : Collections.disjoint(words, changed)) {
       return null;
     }
@@ -237,7 +241,9 @@ public final class ViewText {
           columnsOf(aliased.from());
       case QuerySyntax.Named named when !words.contains("with") -> {
         View.Source source = view.reads().get(named.name());
-        yield source == null ? List.of() : source.columns();
+        yield source == null
+            ? List.of()
+            : source.columns().stream().filter(name -> !name.isEmpty()).toList();
       }
       default -> List.of();
     };
@@ -252,6 +258,6 @@ public final class ViewText {
   }
 
   private static List<String> names(List<Field> fields) {
-    return fields.stream().map(Field::name).toList();
+    return fields.stream().map(Field::nameInUse).toList();
   }
 }

@@ -47,7 +47,9 @@ final class Adoptions {
     FileId file = request.segment().file();
     Use use = Freezer.useOf(ledger.state(), file.extent());
     CompletableFuture<Boolean> here =
-        store.shelf().hasSound(file, 0) ? CompletableFuture.completedFuture(true) : build(request);
+        store.extentFiles().hasSound(file, 0)
+            ? CompletableFuture.completedFuture(true)
+            : build(request);
     CompletableFuture<Boolean> durable =
         here.thenCompose(done -> done ? here : store.transfers().adopt(file, builder, use));
     if (!request.check()) {
@@ -70,7 +72,7 @@ final class Adoptions {
               Extent extent = state.extents().unfrozen().get(file.extent());
               return extent != null
                       && extent.writer() != ledger.self()
-                      && store.shelf().has(FileId.log(file.table(), file.extent()))
+                      && store.extentFiles().has(FileId.log(file.table(), file.extent()))
                   ? workshop.buildFile(state, extent).thenApply(file::equals)
                   : CompletableFuture.completedFuture(false);
             })

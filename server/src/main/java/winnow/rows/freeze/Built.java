@@ -5,7 +5,7 @@ import org.roaringbitmap.PeekableIntIterator;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
 import winnow.base.wire.ClusterLevel;
-import winnow.cluster.ledger.TimeSpan;
+import winnow.cluster.ledger.catalog.TimeSpan;
 import winnow.rows.segment.OnePass;
 import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;

@@ -17,7 +17,7 @@ import winnow.rows.store.Copy;
 import winnow.rows.store.LogReader;
 
 /** Checks that a segment, read as queries will read it, says exactly what a log says. */
-final class Comparison {
+public final class Comparison {
   private static final long READ_BYTES = 512 << 10;
 
   /** Each pass reads all of a log's small blocks, and each column may bring a dictionary. */
@@ -39,15 +39,15 @@ final class Comparison {
 
   private Comparison() {}
 
-  static boolean agree(Copy log, Copy segment) {
-    LogReader source = ((LogReader) log.rows()).onePass();
-    Rows frozenRows = OnePass.over(segment.rows());
+  public static boolean agree(Copy log, Segment segment) {
+    Rows source = log.rows() instanceof LogReader reader ? reader.onePass() : log.rows();
+    Rows frozenRows = OnePass.over(segment);
     int rows = log.seqs().rows();
     SeqMap.Runs expected = log.seqs().toRuns();
     SeqMap.Runs found = segment.seqs().toRuns();
     boolean same =
-        segment.rows().rows() == rows
-            && segment.rows().columnCount() == log.rows().columnCount()
+        segment.rows() == rows
+            && segment.columnCount() == log.rows().columnCount()
             && Arrays.equals(expected.ends(), found.ends())
             && Arrays.equals(expected.firstSeqs(), found.firstSeqs())
             && Arrays.equals(log.losers().toArray(), segment.losers().toArray());
@@ -64,8 +64,7 @@ final class Comparison {
         }
       }
     }
-    Segment whole = (Segment) segment.rows();
-    return same && whole.summariesHold() && whole.totalsAddUp();
+    return same && segment.summariesHold() && segment.totalsAddUp();
   }
 
   static boolean agree(Column a, Column b) {

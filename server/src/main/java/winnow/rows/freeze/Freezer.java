@@ -82,7 +82,7 @@ public final class Freezer {
     this.placement = new HolderPlacement(ledger.state().cluster());
   }
 
-  public static void start(Host host, Ledger ledger, LocalStore store) {
+  public static SegmentWorkers start(Host host, Ledger ledger, LocalStore store) {
     Freezer freezer = new Freezer(host, ledger, store);
     Loop loop = freezer.loop;
     Adoptions adoptions = new Adoptions(host.settings(), ledger, store, freezer.workshop);
@@ -93,6 +93,7 @@ public final class Freezer {
             loop,
             (_, question) -> CompletableFuture.completedFuture(freezer.intends(question.extent)));
     loop.every(LOOK_MILLIS, freezer::look);
+    return freezer.workshop;
   }
 
   /** Expired rows go only once they are frozen, so full disks must not hold that up. */
@@ -153,14 +154,14 @@ public final class Freezer {
       return;
     }
     if (!isUsable(extent, ledger.self())
-        || !store.shelf().hasSound(FileId.log(extent.table(), extent.id()), extent.rows())) {
+        || !store.extentFiles().hasSound(FileId.log(extent.table(), extent.id()), extent.rows())) {
       job.mine = false;
       return;
     }
     if (!job.mine) {
       claim(extent, job);
     }
-    if (job.built != null && !store.shelf().hasSound(job.built.file(), 0)) {
+    if (job.built != null && !store.extentFiles().hasSound(job.built.file(), 0)) {
       job.built = null;
     }
     if (!job.mine) {

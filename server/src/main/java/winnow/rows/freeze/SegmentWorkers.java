@@ -27,7 +27,7 @@ import winnow.rows.store.LocalStore;
 import winnow.rows.store.LogReader;
 
 /** The heavy work of freezing, on as many threads as its share of memory and cores allows. */
-final class SegmentWorkers {
+public final class SegmentWorkers {
   private static final long BYTES_PER_WORKER = 20 << 20;
   private static final int MAX_WORKERS = 8;
 
@@ -70,18 +70,19 @@ final class SegmentWorkers {
   }
 
   private FileId write(LedgerState state, Extent extent) {
-    store.health().reserve(Freezer.useOf(state, extent.id()), 0);
+    store.health().claim(Freezer.useOf(state, extent.id())).take(0);
     // Once begun, any segment may go as far as one for expiry, since it frees its log.
     try (Copy log = store.open(state, extent.table(), extent.id());
-        Draft draft = store.shelf().draft(bytes -> store.health().reserve(Use.EXPIRY, bytes))) {
+        Draft draft = store.extentFiles().draft(store.health().claim(Use.EXPIRY))) {
       Table table = state.catalog().table(extent.table());
-      List<Type> types = table == null ? List.of() : table.types();
+      List<Type> types =
+          table == null ? List.of() : table.asStoredWith(log.rows().columnCount()).types();
       Rows rows = log.rows() instanceof LogReader reader ? reader.onePass() : log.rows();
       long checksum =
           SegmentWriter.write(
               rows, extent.rows(), types, extent.key(), log.seqs(), log.losers(), draft);
       FileId file = FileId.segment(extent.table(), extent.id(), checksum);
-      store.shelf().install(draft, file);
+      store.extentFiles().install(draft, file);
       return file;
     } catch (UncheckedIOException failure) {
       store.health().failed(failure);
@@ -103,7 +104,7 @@ final class SegmentWorkers {
         () -> {
           Extent extent = state.extents().unfrozen().get(file.extent());
           FileId logFile = FileId.log(file.table(), file.extent());
-          if (extent == null || !store.shelf().hasSound(logFile, extent.rows())) {
+          if (extent == null || !store.extentFiles().hasSound(logFile, extent.rows())) {
             return false;
           }
           try (Copy log = store.open(state, file.table(), file.extent());
@@ -111,7 +112,7 @@ final class SegmentWorkers {
             if (log.rows() instanceof Segment) {
               return false;
             }
-            if (!Comparison.agree(log, segment) || !built.describes(segment)) {
+            if (!Comparison.agree(log, (Segment) segment.rows()) || !built.describes(segment)) {
               throw new WinnowException(
                   SqlState.INTERNAL, file.path() + " differs from the log it was built from");
             }
@@ -126,11 +127,12 @@ final class SegmentWorkers {
 
   private void findDamage(FileId file, Extent extent, WinnowException failure) {
     if (failure.state().equals(SqlState.DATA_CORRUPTED)) {
-      store.shelf().checkCached(file, extent.rows());
+      store.extentFiles().checkCached(file, extent.rows());
     }
   }
 
-  private <T> CompletableFuture<T> run(Supplier<T> work) {
+  /** Runs work that builds or checks one segment, and waits only for the disk. */
+  public <T> CompletableFuture<T> run(Supplier<T> work) {
     Worker idlest = workers.getFirst();
     for (Worker worker : workers) {
       idlest = worker.tasks.get() < idlest.tasks.get() ? worker : idlest;

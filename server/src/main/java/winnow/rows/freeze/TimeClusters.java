@@ -3,7 +3,7 @@ package winnow.rows.freeze;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import winnow.base.row.LongColumn;
-import winnow.cluster.ledger.TimeSpan;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /**
  * Finds a wide gap among times in one pass. It keeps the least and the greatest in each of some

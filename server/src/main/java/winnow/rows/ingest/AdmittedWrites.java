@@ -7,7 +7,7 @@ import java.util.Set;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
-import winnow.verdict.round.Pace;
+import winnow.verdict.round.credit.Pace;
 
 /**
  * The writes between admission and their answers. Each has passed its check against the catalog as

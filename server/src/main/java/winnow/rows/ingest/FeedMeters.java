@@ -8,7 +8,7 @@ import java.util.Map;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.StagingCommand;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * Counts the rows that this node has stored, and the resends among them, by table and role. Only
@@ -18,7 +18,7 @@ import winnow.cluster.ledger.StagingCommand;
 final class FeedMeters {
   record Source(String table, String role) {
     static Source of(Table table, String role) {
-      return new Source(StagingCommand.isStaged(table) ? "" : table.name(), role);
+      return new Source(Catalog.isStaged(table) ? "" : table.name(), role);
     }
 
     /** The row by which a change to the catalog takes a number has neither table nor sender. */

@@ -15,7 +15,7 @@ import winnow.cluster.overlay.Routes;
 import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.Loads;
 import winnow.rows.store.WriteCapacity;
-import winnow.verdict.round.Pace;
+import winnow.verdict.round.credit.Pace;
 
 /** Where this writer puts new extents, given the ledger and its own bad experiences. */
 final class HolderChoice {
@@ -28,6 +28,7 @@ final class HolderChoice {
 
   private static final long CALM_MILLIS = 50;
   private static final int SPARE_EXTENTS = 2;
+  private static final int WRITERS_MOVING_AT_ONCE = 8;
 
   private record Shunned(long untilMillis, long forMillis) {}
 
@@ -145,11 +146,15 @@ final class HolderChoice {
     return holders.stream().filter(ledger.state().cluster()::lags).count();
   }
 
-  /** Whether a new extent would get more copies than this one has, or in more zones. */
+  /**
+   * Whether to move to a new extent now, for more copies or more zones. When a zone returns, every
+   * writer could have more zones, and all their extents would be frozen at once. So a few go first.
+   */
   boolean couldImprove(List<Integer> holders) {
     List<Integer> fresh = near();
     return fresh.size() == holders.size()
         ? placement.crowding(fresh) < placement.crowding(holders)
+            && random.nextInt(activeMembers()) < WRITERS_MOVING_AT_ONCE
         : fresh.size() > holders.size();
   }
 

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Table;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
 
 /**

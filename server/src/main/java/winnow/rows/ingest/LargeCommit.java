@@ -8,14 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.OrderCommand.Joint;
+import winnow.cluster.ledger.OrderCommand.AtomicWrite;
 import winnow.cluster.ledger.Remainder;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.rows.ingest.LargeWrite.Portion;
 import winnow.verdict.round.Report;
 
@@ -24,10 +24,10 @@ import winnow.verdict.round.Report;
  *
  * <ol>
  *   <li>All its rows become durable in {@link PrivateExtent}s.
- *   <li>It reports one {@link Joint} that names them all. The entry that takes the joint commits
- *       it. If any of the extents closes first, the joint is void for good. So closing one aborts
- *       the commit, and the order of the two entries decides.
- *   <li>The leader numbers the joint's {@link Remainder}. The writer only waits for that.
+ *   <li>It reports one {@link AtomicWrite} that names them all. The entry that takes the atomic
+ *       write commits it. If any of the extents closes first, the atomic write is void for good. So
+ *       closing one aborts the commit, and the order of the two entries decides.
+ *   <li>The leader numbers the atomic write's {@link Remainder}. The writer only waits for that.
  * </ol>
  */
 final class LargeCommit implements PrivateExtent.Owner {
@@ -48,7 +48,7 @@ final class LargeCommit implements PrivateExtent.Owner {
   private final CompletableFuture<Long> acknowledgement = new CompletableFuture<>();
   private final List<PrivateExtent> unnumbered = new ArrayList<>();
   private LedgerState state = LedgerState.EMPTY;
-  private @Nullable Joint reported;
+  private @Nullable AtomicWrite reported;
   private @Nullable Remainder left;
   private @Nullable WinnowException refusal;
   private String obstacle = "";
@@ -63,7 +63,7 @@ final class LargeCommit implements PrivateExtent.Owner {
     tables = portions.stream().map(portion -> portion.table().id()).distinct().toList();
     portions.forEach(one -> minima.merge(one.table().id(), one.minima(), KeyMinima::with));
     rows = portions.stream().mapToLong(Portion::rows).sum();
-    EntrySize.requireJointFits(tables.size(), write.changes());
+    EntrySize.requireAtomicWriteFits(tables.size(), write.changes());
     extents = new PrivateExtents(context, this, portions);
   }
 
@@ -95,7 +95,7 @@ final class LargeCommit implements PrivateExtent.Owner {
     follow(context.ledger().state());
   }
 
-  /** Opens extents, or reports the joint if all rows are durable. */
+  /** Opens extents, or reports the atomic write if all rows are durable. */
   void pump() {
     if (acknowledgement.isDone() || reported != null) {
       return;
@@ -110,7 +110,7 @@ final class LargeCommit implements PrivateExtent.Owner {
       // Holders that have gone down since the last check do not count.
       checkExtents();
       if (extents.areDurable()) {
-        report(joint());
+        report(atomicWrite());
       }
     }
   }
@@ -120,22 +120,22 @@ final class LargeCommit implements PrivateExtent.Owner {
     return extents.sendNext();
   }
 
-  private Joint joint() {
+  private AtomicWrite atomicWrite() {
     long feed = write.feed() * 0x9E3779B97F4A7C15L + context.ledger().self();
     Remainder all = new Remainder(feed, tables, write.locks(), extents.locate(write.pieces()));
     Remainder.Piece first = all.first(FIRST_ROWS);
     Remainder rest = all.after(first);
-    return new Joint(first.lengths(), write.changes(), rest.isEmpty() ? null : rest);
+    return new AtomicWrite(first.lengths(), write.changes(), rest.isEmpty() ? null : rest);
   }
 
-  private void report(Joint joint) {
-    if (EntrySize.of(joint) > EntrySize.JOINTS_BYTES) {
+  private void report(AtomicWrite atomicWrite) {
+    if (EntrySize.of(atomicWrite) > EntrySize.ATOMIC_WRITES_BYTES) {
       fail(
           new WinnowException(
               SqlState.LIMIT_EXCEEDED, "the transaction has too many parts", "Commit more often."));
     } else {
-      reported = joint;
-      context.reports().submit(new Report.Whole(joint, state.index()));
+      reported = atomicWrite;
+      context.reports().submit(new Report.Whole(atomicWrite, state.index()));
     }
   }
 
@@ -159,9 +159,9 @@ final class LargeCommit implements PrivateExtent.Owner {
     }
   }
 
-  /** Its first extent has rows if and only if the joint was taken. */
-  private void settle(Joint joint, LedgerState before) {
-    Holding first = Holding.find(state, tables.getFirst(), joint.id());
+  /** Its first extent has rows if and only if the atomic write was taken. */
+  private void settle(AtomicWrite atomicWrite, LedgerState before) {
+    Holding first = Holding.find(state, tables.getFirst(), atomicWrite.id());
     if (first != null && first.rows() > 0) {
       progressMillis = now();
       unnumbered.addAll(extents.all());

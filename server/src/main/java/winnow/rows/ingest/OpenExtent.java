@@ -3,6 +3,7 @@ package winnow.rows.ingest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -103,8 +104,8 @@ final class OpenExtent implements Replication.Listener {
   }
 
   /** Whether its oldest rows are durable, and queue with the whole writes of all tables. */
-  boolean awaitsJoint() {
-    return awaitsNumbers() && unnumbered.getFirst().piece.isJoint();
+  boolean awaitsAtomicWrite() {
+    return awaitsNumbers() && unnumbered.getFirst().piece.isAtomicWrite();
   }
 
   boolean hasRefused() {
@@ -140,6 +141,10 @@ final class OpenExtent implements Replication.Listener {
 
   /** Sends pieces from the head of the queue until it is full, or one has rows of a barred feed. */
   void send(Deque<StatementPiece> queue, Set<Long> barred) {
+    int from = rows;
+    List<byte[]> blocks = new ArrayList<>();
+    int eager = 0;
+    boolean allSmall = true;
     while (!queue.isEmpty() && takes(queue.getFirst()) && !queue.getFirst().isFromAny(barred)) {
       StatementPiece piece = queue.removeFirst();
       long waited = context.host().nowMillis() - piece.parts().getFirst().write().arrivalMillis();
@@ -154,10 +159,16 @@ final class OpenExtent implements Replication.Listener {
         rows += block.rows();
         bytes += block.plainBytes();
       }
+      blocks.addAll(piece.blocks());
+      eager += piece.eagerWrites();
+      allSmall &= piece.rows() <= LogBlock.MAX_ROWS && !piece.isAtomicWrite();
       piece.parts().forEach(part -> part.placeIn(this, rows));
       unnumbered.add(new Placed(piece, rows, context.host().nowMillis()));
     }
     replication.flush();
+    if (rows > from && allSmall) {
+      context.reports().appended(id, from, rows, blocks, eager);
+    }
   }
 
   /** Notes what the ledger has numbered and whether it has closed it. True if it numbered any. */
@@ -170,7 +181,7 @@ final class OpenExtent implements Replication.Listener {
     if (extent != null) {
       int mayHave = context.limits().roundsAmong(state.extents().unfrozen().size());
       roundsShare = (double) extent.seqs().runs() / mayHave;
-      acknowledge(extent.rows(), end -> extent.seqs().seqAt(end - 1) + 1);
+      acknowledge(extent.rows(), end -> extent.seqs().seqAt(end - 1) + 1, true);
     } else {
       Map<Long, Frozen> segments = state.extents().frozenOf(table);
       if (!unnumbered.isEmpty() && state.extents().mayHaveArchived(table, id)) {
@@ -187,7 +198,7 @@ final class OpenExtent implements Replication.Listener {
       Frozen segment = segments.get(id);
       if (segment != null) {
         // The state that numbered these rows was skipped. The extent's end is a safe bound.
-        acknowledge(segment.rows(), _ -> segment.endSeq());
+        acknowledge(segment.rows(), _ -> segment.endSeq(), false);
       }
     }
     if (extent == null || extent.closed()) {
@@ -239,20 +250,22 @@ final class OpenExtent implements Replication.Listener {
   public void durable(int length) {
     durableRows = length;
     report();
-    context.joints().pump();
+    context.atomicWrites().pump();
     if (!isAppendingSeveral()) {
       context.loop().execute(onChange);
     }
   }
 
-  /** Tells the ledger of durable pieces that it has not heard of, up to the first joint one. */
+  /**
+   * Tells the ledger of durable pieces that it has not heard of, up to the first atomic write one.
+   */
   void report() {
     if (closing || durableRows == reportedRows) {
       return;
     }
     int[] boundaries =
         unnumbered.stream()
-            .takeWhile(placed -> placed.endRow <= durableRows && !placed.piece.isJoint())
+            .takeWhile(placed -> placed.endRow <= durableRows && !placed.piece.isAtomicWrite())
             .mapToInt(Placed::endRow)
             .toArray();
     if (boundaries.length > 0 && boundaries[boundaries.length - 1] > reportedRows) {
@@ -286,7 +299,7 @@ final class OpenExtent implements Replication.Listener {
         });
   }
 
-  private void acknowledge(int length, IntToLongFunction seqAfter) {
+  private void acknowledge(int length, IntToLongFunction seqAfter, boolean exact) {
     if (length > durableRows) {
       throw new IllegalStateException(
           "extent " + id + " is numbered to " + length + " but durable to " + durableRows);
@@ -301,6 +314,9 @@ final class OpenExtent implements Replication.Listener {
       for (WritePart part : placed.piece.parts()) {
         end += part.rows();
         long endSeq = seqAfter.applyAsLong(end);
+        if (exact) {
+          part.write().listener().numbered(part.table(), endSeq);
+        }
         context.feeds().numbered(part.source(), id, end - part.rows(), end, endSeq);
         context.admitted().numbered(part, endSeq, context.host().nowMillis());
       }

@@ -7,10 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /** A {@link RowWrite} until it is answered. Once it is made, only the writer's loop uses it. */
 final class PendingWrite {
@@ -22,6 +22,7 @@ final class PendingWrite {
   private final long heapBytes;
   private final @Nullable CatalogCommit changes;
   private final RowWrite.Permit permit;
+  private final RowWrite.Listener listener;
   private final List<WritePart> parts;
   private final CompletableFuture<Long> acknowledgement = new CompletableFuture<>();
   private @Nullable Catalog vetted;
@@ -31,16 +32,18 @@ final class PendingWrite {
   private long endSeq;
   private long admittedMillis;
   private long costUnderWay;
+  private boolean eager;
   private boolean reported;
   private boolean unobserved;
 
   PendingWrite(RowWrite write, long nowMillis) {
-    EntrySize.requireJointFits(write.parts().size(), write.changes());
+    EntrySize.requireAtomicWriteFits(write.parts().size(), write.changes());
     feed = write.feed();
     arrivalMillis = nowMillis;
     whole = write.whole();
     changes = write.changes();
     permit = write.permit();
+    listener = write.listener();
     vetted = changes == null ? permit.known() : null;
     openParts = write.parts().size();
     parts = new ArrayList<>(openParts);
@@ -84,6 +87,15 @@ final class PendingWrite {
   /** Of all writes that were unnumbered when it was admitted, itself included. */
   long costUnderWay() {
     return costUnderWay;
+  }
+
+  /** See {@link EagerFeeds}. Call it before the writer's loop has the write. */
+  void setEager(boolean isEager) {
+    eager = isEager;
+  }
+
+  boolean isEager() {
+    return eager;
   }
 
   boolean isWhole() {
@@ -174,6 +186,10 @@ final class PendingWrite {
 
   boolean isNumbered() {
     return endSeq > 0;
+  }
+
+  RowWrite.Listener listener() {
+    return listener;
   }
 
   void partNumbered(long partEndSeq) {

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.row.WinnowException;
-import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Bookmark;
 import winnow.rows.store.Append;
 import winnow.rows.store.LogBlock;
@@ -34,6 +33,7 @@ final class Replication {
   private static final long RESEND_MILLIS = 10;
   private static final int MAX_LAG_IN_PATIENCES = 3;
   private static final int PATIENCE_WITH_LAST_RESORT = 8;
+  private static final int PATIENCE_PER_SILENT_HOLDER = 4;
 
   /** Hears of progress and of trouble. */
   interface Listener {
@@ -128,8 +128,7 @@ final class Replication {
       return;
     }
     smallPending += small ? 1 : 0;
-    boolean marked = marker && ClusterLevel.current() > ClusterLevel.FIRST;
-    Sent sent = new Sent(new Append(table, opening, unsent, marked), placedRows, now(), small);
+    Sent sent = new Sent(new Append(table, opening, unsent, marker), placedRows, now(), small);
     pending.add(sent);
     countSelf();
     var answers =
@@ -172,7 +171,7 @@ final class Replication {
       long patience = link.patienceFactor * context.holders().patienceMillis();
       long silence = Math.min(lag, now() - link.progressMillis);
       boolean stuck = fewBehind && silence > patience;
-      boolean slow = stuck || lag > MAX_LAG_IN_PATIENCES * patience;
+      boolean slow = stuck || lag > MAX_LAG_IN_PATIENCES * patience || wasSilent(link, silence);
       if (isLargeCluster()
           ? (stuck && context.holders().isCalm()) || (slow && seemsDead(link, silence))
           : slow) {
@@ -193,6 +192,16 @@ final class Replication {
       link.repeatedMillis = now();
       call(link, pending.getLast());
     }
+  }
+
+  /**
+   * A holder that has given this node no sign for a second, as after an election that it missed,
+   * does not get the whole time anew for each append.
+   */
+  private boolean wasSilent(Link link, long silenceMillis) {
+    return link.patienceFactor == 1
+        && silenceMillis > context.holders().patienceMillis() / PATIENCE_PER_SILENT_HOLDER
+        && context.host().network().suspects(link.holder);
   }
 
   /** Among hundreds some are always slow, and a failover is more work for all of them. */

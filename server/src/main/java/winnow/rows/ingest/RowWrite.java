@@ -5,9 +5,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Table;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.rows.store.LogBlock;
 
 /**
@@ -20,7 +21,27 @@ import winnow.rows.store.LogBlock;
  * @param changes made by the same entry
  */
 public record RowWrite(
-    long feed, List<Part> parts, boolean whole, @Nullable CatalogCommit changes, Permit permit) {
+    long feed,
+    List<Part> parts,
+    boolean whole,
+    @Nullable CatalogCommit changes,
+    Permit permit,
+    Listener listener) {
+  /**
+   * Hears where each part's sequence numbers end, on the writer's loop and before the answer. A
+   * writer that has skipped the state which numbered a part cannot tell.
+   */
+  public interface Listener {
+    Listener NONE = (_, _) -> {};
+
+    void numbered(long table, long endSeq);
+  }
+
+  public RowWrite(
+      long feed, List<Part> parts, boolean whole, @Nullable CatalogCommit changes, Permit permit) {
+    this(feed, parts, whole, changes, permit, Listener.NONE);
+  }
+
   /**
    * One table's rows, with all its columns.
    *
@@ -49,7 +70,7 @@ public record RowWrite(
     void require(LedgerState state, List<Long> tables, @Nullable CatalogCommit changes) {
       for (long table : tables) {
         if (table <= state.index() && state.catalog().table(table) == null) {
-          throw CatalogCommit.droppedMeanwhile();
+          throw Conflicts.droppedMeanwhile();
         }
       }
       check.accept(state.catalog());

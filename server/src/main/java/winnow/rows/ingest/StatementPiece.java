@@ -38,9 +38,17 @@ record StatementPiece(List<WritePart> parts, List<byte[]> blocks, int rows) {
     return new StatementPiece(parts, LogBlock.encode(Joining.join(batches)), rows);
   }
 
-  /** Whether it is a part of a whole write, which only {@link Joints} may report. */
-  boolean isJoint() {
+  /** Whether it is a part of a whole write, which only {@link AtomicWrites} may report. */
+  boolean isAtomicWrite() {
     return parts.getFirst().write().isWhole();
+  }
+
+  int eagerWrites() {
+    int eager = 0;
+    for (WritePart part : parts) {
+      eager += part.write().isEager() ? 1 : 0;
+    }
+    return eager;
   }
 
   boolean hasRefused() {
@@ -49,14 +57,14 @@ record StatementPiece(List<WritePart> parts, List<byte[]> blocks, int rows) {
 
   void addFeeds(Set<Long> feeds) {
     parts.forEach(part -> feeds.add(part.write().feed()));
-    if (isJoint()) {
+    if (isAtomicWrite()) {
       feeds.add(WritePart.WHOLE_FEED);
     }
   }
 
   boolean isFromAny(Set<Long> feeds) {
     return !feeds.isEmpty()
-        && ((isJoint() && feeds.contains(WritePart.WHOLE_FEED))
+        && ((isAtomicWrite() && feeds.contains(WritePart.WHOLE_FEED))
             || parts.stream().anyMatch(part -> feeds.contains(part.write().feed())));
   }
 

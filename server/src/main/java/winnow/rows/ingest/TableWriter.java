@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.Callbacks;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.LedgerState;
-import winnow.verdict.round.Pace;
+import winnow.cluster.ledger.catalog.Conflicts;
+import winnow.verdict.round.credit.Pace;
 
 /**
  * This node's admitted writes to one table. They go to the current extent, while the previous one
@@ -117,7 +117,7 @@ final class TableWriter {
       giveUp(
           new WinnowException(
               SqlState.OUTCOME_UNKNOWN, "the table has been dropped, with or without these rows"),
-          CatalogCommit.droppedMeanwhile());
+          Conflicts.droppedMeanwhile());
     }
   }
 
@@ -134,7 +134,7 @@ final class TableWriter {
   /** Looks for holders that lag, and for writes that have waited too long. */
   void check() {
     extents().forEach(OpenExtent::check);
-    if (extents().stream().anyMatch(OpenExtent::awaitsJoint)) {
+    if (extents().stream().anyMatch(OpenExtent::awaitsAtomicWrite)) {
       progressMillis = Math.max(progressMillis, context.admitted().wholeNumberedMillis());
     }
     boolean durable = extents().stream().anyMatch(OpenExtent::awaitsNumbers);

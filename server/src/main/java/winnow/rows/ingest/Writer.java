@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import winnow.base.host.DiskRoom;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -38,6 +37,7 @@ public final class Writer implements Ingest {
 
   private final AbandonedExtents strays;
   private final DownWriters downWriters = new DownWriters();
+  private final EagerFeeds eagerFeeds = new EagerFeeds();
   private final AtomicInteger unansweredWholes = new AtomicInteger();
 
   /** Whether any rows wait for their numbers or verdicts, and so for the ledger's next entry. */
@@ -62,7 +62,7 @@ public final class Writer implements Ingest {
     Loop loop = host.lightLoop("ingest");
     Admission admission = new Admission(HeapShare.WRITES.of(host));
     AdmittedWrites admitted = new AdmittedWrites(admission, ledger.state());
-    Limits limits = Limits.of(host.settings(), DiskRoom.of(host.disk(), host.settings()));
+    Limits limits = Limits.of(host.settings(), host.room());
     Writer writer =
         new Writer(
             new WriterContext(
@@ -75,7 +75,7 @@ public final class Writer implements Ingest {
                 new Deadlines(host, ledger, limits.timeoutMillis()),
                 admission,
                 admitted,
-                new Joints(reports, admitted),
+                new AtomicWrites(reports, admitted),
                 new HolderChoice(host, ledger, limits.slowMillis()),
                 Waits.of(host.meters()),
                 new FeedMeters(host.meters())));
@@ -97,8 +97,19 @@ public final class Writer implements Ingest {
       unansweredWholes.incrementAndGet();
       var _ = pending.acknowledgement().whenComplete((_, _) -> unansweredWholes.decrementAndGet());
     }
+    long feed = write.feed();
+    long arrivalMillis = pending.arrivalMillis();
+    int score = eagerFeeds.arrived(feed, arrivalMillis);
+    pending.setEager(EagerFeeds.isEager(score));
     post(pending);
-    return pending.acknowledgement().thenCompose(accounts::whenPrompt);
+    return pending
+        .acknowledgement()
+        .thenCompose(accounts::whenPrompt)
+        .thenApply(
+            endSeq -> {
+              eagerFeeds.acknowledged(feed, score, arrivalMillis, context.host().nowMillis());
+              return endSeq;
+            });
   }
 
   @Override
@@ -112,7 +123,8 @@ public final class Writer implements Ingest {
 
   @Override
   public boolean hasRoomForChangeOfTable() {
-    return unansweredWholes.get() < 2 * Joints.mostRepeats(context.ledger().state().cluster());
+    return unansweredWholes.get()
+        < 2 * AtomicWrites.mostRepeats(context.ledger().state().cluster());
   }
 
   private void post(PendingWrite write) {
@@ -159,7 +171,7 @@ public final class Writer implements Ingest {
         table.checkTable(state);
         table.forgetReports();
       }
-      context.joints().reportAgain();
+      context.atomicWrites().reportAgain();
     }
     accounts.follow(state);
     pump();
@@ -176,7 +188,7 @@ public final class Writer implements Ingest {
     do {
       busy.values().forEach(TableWriter::pump);
     } while (closeBeforeRefused());
-    context.joints().pump();
+    context.atomicWrites().pump();
     busy.values().removeIf(table -> !table.isBusy());
     large.pump();
     boolean anyWaits = !busy.isEmpty() || large.isBusy() || admission.waitingBytes() > 0;
@@ -213,7 +225,7 @@ public final class Writer implements Ingest {
       busy.put(part.table(), table);
     }
     if (write.isWhole()) {
-      context.joints().add(write);
+      context.atomicWrites().add(write);
     }
   }
 
@@ -257,6 +269,7 @@ public final class Writer implements Ingest {
   private void sweep() {
     context.mailbox().empty();
     long now = context.host().nowMillis();
+    eagerFeeds.forgetIdle(now);
     context.deadlines().observe();
     if (context.deadlines().lacksLeader()) {
       accounts.stopAwaitingVerdicts();

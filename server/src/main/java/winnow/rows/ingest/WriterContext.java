@@ -16,7 +16,7 @@ record WriterContext(
     Deadlines deadlines,
     Admission admission,
     AdmittedWrites admitted,
-    Joints joints,
+    AtomicWrites atomicWrites,
     HolderChoice holders,
     Waits waits,
     FeedMeters feeds) {}

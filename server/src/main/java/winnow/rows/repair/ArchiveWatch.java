@@ -30,24 +30,24 @@ import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Lot;
+import winnow.cluster.ledger.PlacementGroup;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Volume;
 import winnow.cluster.ledger.Volumes;
+import winnow.rows.store.ExtentFiles;
 import winnow.rows.store.FileId;
 import winnow.rows.store.LocalStore;
-import winnow.rows.store.Shelf;
 
 /**
- * Keeps this node's archived files and the ledger's lots in step: it deletes what has moved away,
- * and names the lots of which something is missing. The names of a table's files add up to the
- * digests of the lots that are held here, so the volumes are read only if they do not. It lives on
- * the repair loop.
+ * Keeps this node's archived files and the ledger's placement groups in step: it deletes what has
+ * moved away, and names the placement groups of which something is missing. The names of a table's
+ * files add up to the digests of the placement groups that are held here, so the volumes are read
+ * only if they do not. It lives on the repair loop.
  */
 final class ArchiveWatch {
-  private record LotId(long table, long lot) {
-    LotId(Holding lot) {
-      this(lot.table(), lot.extent());
+  private record PlacementGroupId(long table, long placementGroup) {
+    PlacementGroupId(Holding placementGroup) {
+      this(placementGroup.table(), placementGroup.extent());
     }
   }
 
@@ -56,8 +56,8 @@ final class ArchiveWatch {
   private final Host host;
   private final Ledger ledger;
   private final LocalStore store;
-  private final Shelf shelf;
-  private final VolumeShelf volumeShelf;
+  private final ExtentFiles extentFiles;
+  private final VolumeFiles volumeFiles;
   private final Volumes volumes;
   private final Loop loop;
 
@@ -70,20 +70,20 @@ final class ArchiveWatch {
    */
   private final Set<Long> leftInPass = new HashSet<>();
 
-  private final Set<LotId> lacking = new LinkedHashSet<>();
-  private final Map<LotId, Long> sparedUntilMillis = new HashMap<>();
+  private final Set<PlacementGroupId> lacking = new LinkedHashSet<>();
+  private final Map<PlacementGroupId, Long> sparedUntilMillis = new HashMap<>();
   private Set<FileId> knownDamaged = Set.of();
   private Map<Long, Archive> seen = Map.of();
   private Iterator<Volume> unscrubbed = Collections.emptyIterator();
   private boolean swept;
   private boolean checking;
 
-  ArchiveWatch(Host host, Ledger ledger, LocalStore store, VolumeShelf volumeShelf, Loop loop) {
+  ArchiveWatch(Host host, Ledger ledger, LocalStore store, VolumeFiles volumeFiles, Loop loop) {
     this.host = host;
     this.ledger = ledger;
     this.store = store;
-    this.shelf = store.shelf();
-    this.volumeShelf = volumeShelf;
+    this.extentFiles = store.extentFiles();
+    this.volumeFiles = volumeFiles;
     this.volumes = new Volumes(host, ledger);
     this.loop = loop;
   }
@@ -93,54 +93,72 @@ final class ArchiveWatch {
     unchecked.put(table, 0);
   }
 
-  /** Keeps the files of a lot that is being fetched, which the ledger does not list here yet. */
-  void spare(Holding lot) {
-    sparedUntilMillis.put(new LotId(lot), Long.MAX_VALUE);
+  /**
+   * Keeps the files of a placement group that is being fetched, which the ledger does not list here
+   * yet.
+   */
+  void spare(Holding placementGroup) {
+    sparedUntilMillis.put(new PlacementGroupId(placementGroup), Long.MAX_VALUE);
   }
 
-  /** After a failure, the entry that lists the lot may still be committed. */
-  void release(Holding lot, boolean listed) {
-    sparedUntilMillis.put(new LotId(lot), host.nowMillis() + (listed ? 0 : Janitor.GRACE_MILLIS));
+  /** After a failure, the entry that lists the placement group may still be committed. */
+  void release(Holding placementGroup, boolean listed) {
+    sparedUntilMillis.put(
+        new PlacementGroupId(placementGroup),
+        host.nowMillis() + (listed ? 0 : Janitor.GRACE_MILLIS));
   }
 
-  boolean lacks(Holding lot) {
-    return lacking.contains(new LotId(lot));
+  boolean lacks(Holding placementGroup) {
+    return lacking.contains(new PlacementGroupId(placementGroup));
   }
 
-  /** Whether the lot's files have been compared with the newest state, and all are here. */
+  /**
+   * Whether the placement group's files have been compared with the newest state, and all are here.
+   */
   @SuppressWarnings("ReferenceEquality") // The ledger never changes an archive in place.
-  boolean isWhole(Holding lot) {
+  boolean isWhole(Holding placementGroup) {
     LedgerState state = ledger.state();
-    return seen.get(lot.table()) == state.extents().archiveOf(lot.table())
-        && holds(state, new LotId(lot))
+    return seen.get(placementGroup.table()) == state.extents().archiveOf(placementGroup.table())
+        && holds(state, new PlacementGroupId(placementGroup))
         && !checking
-        && !unchecked.containsKey(lot.table())
-        && !lacks(lot)
-        && state.extents().archiveOf(lot.table()).volumes().stream()
-            .allMatch(volume -> volume.lot() != lot.extent() || volumeShelf.hasSound(volume));
+        && !unchecked.containsKey(placementGroup.table())
+        && !lacks(placementGroup)
+        && state.extents().archiveOf(placementGroup.table()).volumes().stream()
+            .allMatch(
+                volume ->
+                    volume.placementGroup() != placementGroup.extent()
+                        || volumeFiles.hasSound(volume));
   }
 
-  void noteLacking(Holding lot) {
-    lacking.add(new LotId(lot));
+  void noteLacking(Holding placementGroup) {
+    lacking.add(new PlacementGroupId(placementGroup));
   }
 
-  /** A lot that has grown meanwhile stays lacking, since the fetch did not see its new segments. */
-  void noteFetched(Holding lot) {
-    Holding now = lot.in(ledger.state());
-    if (now != null && now.checksum() == lot.checksum() && lacking.remove(new LotId(lot))) {
+  /**
+   * A placement group that has grown meanwhile stays lacking, since the fetch did not see its new
+   * segments.
+   */
+  void noteFetched(Holding placementGroup) {
+    Holding now = placementGroup.in(ledger.state());
+    if (now != null
+        && now.checksum() == placementGroup.checksum()
+        && lacking.remove(new PlacementGroupId(placementGroup))) {
       knownDamaged = Set.of();
     }
   }
 
-  /** Whether some lot may be lacking that {@link #lackedLots} does not name yet. */
+  /**
+   * Whether some placement group may be lacking that {@link #lackedPlacementGroups} does not name
+   * yet.
+   */
   boolean isChecking() {
     return checking || !unchecked.isEmpty();
   }
 
-  List<Holding> lackedLots(LedgerState state) {
+  List<Holding> lackedPlacementGroups(LedgerState state) {
     lacking.removeIf(id -> !holds(state, id));
     return lacking.stream()
-        .map(id -> Holding.of(id.table, requireNonNull(lotOf(state, id))))
+        .map(id -> Holding.of(id.table, requireNonNull(placementGroupOf(state, id))))
         .toList();
   }
 
@@ -148,7 +166,7 @@ final class ArchiveWatch {
    * Notes what has changed, and goes on with the checks.
    *
    * @param state must be as new as for {@link Janitor#sweep}
-   * @param awaited whether the pass must go on even while lots are being fetched
+   * @param awaited whether the pass must go on even while placement groups are being fetched
    * @return whether a pass began. The one before it, if any, has then ended.
    */
   boolean survey(LedgerState state, boolean awaited) {
@@ -158,7 +176,9 @@ final class ArchiveWatch {
       noteDamage(state);
       scrubOneVolume(state);
       if (!swept) {
-        volumeShelf.sweep(state, volume -> wants(state, new LotId(volume.table(), volume.lot())));
+        volumeFiles.sweep(
+            state,
+            volume -> wants(state, new PlacementGroupId(volume.table(), volume.placementGroup())));
         swept = true;
       }
     } catch (UncheckedIOException failure) {
@@ -191,7 +211,7 @@ final class ArchiveWatch {
           }
         });
     for (long dropped : Sets.difference(before.keySet(), seen.keySet())) {
-      shelf.forEachSegment(dropped, Long.MAX_VALUE, shelf::delete);
+      extentFiles.forEachSegment(dropped, Long.MAX_VALUE, extentFiles::delete);
     }
   }
 
@@ -201,15 +221,17 @@ final class ArchiveWatch {
 
   private boolean hasMovedHereOrAway(Archive old, Archive now) {
     int self = ledger.self();
-    return old.lots().values().stream()
+    return old.placementGroups().values().stream()
         .anyMatch(
-            lot ->
-                lot.holders().contains(self)
-                    != requireNonNull(now.lots().get(lot.id())).holders().contains(self));
+            placementGroup ->
+                placementGroup.holders().contains(self)
+                    != requireNonNull(now.placementGroups().get(placementGroup.id()))
+                        .holders()
+                        .contains(self));
   }
 
   private void endSparing() {
-    for (LotId id : List.copyOf(sparedUntilMillis.keySet())) {
+    for (PlacementGroupId id : List.copyOf(sparedUntilMillis.keySet())) {
       if (sparedUntilMillis.getOrDefault(id, 0L) <= host.nowMillis()) {
         sparedUntilMillis.remove(id);
         doubt(id.table);
@@ -220,7 +242,7 @@ final class ArchiveWatch {
 
   private void noteDamage(LedgerState state) {
     List<FileId> damaged =
-        shelf.damagedFiles().stream().filter(file -> isArchived(state, file)).toList();
+        extentFiles.damagedFiles().stream().filter(file -> isArchived(state, file)).toList();
     damaged.stream()
         .filter(file -> !knownDamaged.contains(file))
         .forEach(
@@ -238,8 +260,8 @@ final class ArchiveWatch {
     }
     Volume volume = Iterators.getNext(unscrubbed, null);
     if (volume != null && !isRemoved(state, volume)) {
-      LotId id = new LotId(volume.table(), volume.lot());
-      if (holds(state, id) && !volumeShelf.scrub(volume)) {
+      PlacementGroupId id = new PlacementGroupId(volume.table(), volume.placementGroup());
+      if (holds(state, id) && !volumeFiles.scrub(volume)) {
         lacking.add(id);
       }
     }
@@ -257,7 +279,7 @@ final class ArchiveWatch {
       if (archive.nextNumber() == 0 || (first == 0 && addsUp(state, table))) {
         unchecked.remove(table);
         leftInPass.remove(table);
-        shelf.noteChecked(table);
+        extentFiles.noteChecked(table);
       } else if (!checking) {
         unchecked.remove(table);
         leftInPass.remove(table);
@@ -272,8 +294,11 @@ final class ArchiveWatch {
   /** Files arrive all the while, and the table is doubted anyway when they are in. */
   private boolean isFetchingFor(long table) {
     return sparedUntilMillis.entrySet().stream()
-            .anyMatch(lot -> lot.getKey().table == table && lot.getValue() == Long.MAX_VALUE)
-        && shelf.isChecked(table)
+            .anyMatch(
+                placementGroup ->
+                    placementGroup.getKey().table == table
+                        && placementGroup.getValue() == Long.MAX_VALUE)
+        && extentFiles.isChecked(table)
         && knownDamaged.stream().noneMatch(file -> file.table() == table);
   }
 
@@ -284,7 +309,7 @@ final class ArchiveWatch {
   }
 
   private void forEachArchived(LedgerState state, long table, Consumer<FileId> action) {
-    shelf.forEachSegment(
+    extentFiles.forEachSegment(
         table,
         state.extents().archiveOf(table).lastId(),
         file -> {
@@ -298,8 +323,8 @@ final class ArchiveWatch {
   private boolean addsUp(LedgerState state, long table) {
     Archive archive = state.extents().archiveOf(table);
     long[] rest = {0};
-    for (Lot lot : archive.lots().values()) {
-      rest[0] += lot.holders().contains(ledger.self()) ? lot.digest() : 0;
+    for (PlacementGroup placementGroup : archive.placementGroups().values()) {
+      rest[0] += placementGroup.holders().contains(ledger.self()) ? placementGroup.digest() : 0;
     }
     List<FileId> unproven = new ArrayList<>();
     forEachArchived(
@@ -307,24 +332,25 @@ final class ArchiveWatch {
         table,
         file -> {
           if (archive.removed().segments() > 0 && !archive.spans(file.extent())) {
-            shelf.delete(file);
+            extentFiles.delete(file);
           } else {
-            rest[0] -= Lot.digestOf(file.extent(), file.checksum());
-            if (!file.equals(shelf.archived(table, file.extent()))) {
+            rest[0] -= PlacementGroup.digestOf(file.extent(), file.checksum());
+            if (!file.equals(extentFiles.archived(table, file.extent()))) {
               unproven.add(file);
             }
           }
         });
     // Only those that went into the sum, since others may arrive at any time.
     if (rest[0] == 0) {
-      unproven.forEach(shelf::noteListed);
+      unproven.forEach(extentFiles::noteListed);
     }
     return rest[0] == 0
         && knownDamaged.stream().noneMatch(file -> file.table() == table)
         && archive.volumes().stream()
             .allMatch(
                 volume ->
-                    !holds(state, new LotId(table, volume.lot())) || volumeShelf.hasSound(volume));
+                    !holds(state, new PlacementGroupId(table, volume.placementGroup()))
+                        || volumeFiles.hasSound(volume));
   }
 
   /**
@@ -359,8 +385,9 @@ final class ArchiveWatch {
             () -> {
               checking = false;
               if (whole[0]) {
-                unlisted.forEach(extent -> shelf.segmentsOf(table, extent).forEach(shelf::delete));
-                shelf.noteChecked(table);
+                unlisted.forEach(
+                    extent -> extentFiles.segmentsOf(table, extent).forEach(extentFiles::delete));
+                extentFiles.noteChecked(table);
               }
             },
             loop);
@@ -372,22 +399,22 @@ final class ArchiveWatch {
       return;
     }
     long table = volume.table();
-    LotId keeping = new LotId(table, volume.lot());
-    if (holds(state, keeping) && !volumeShelf.hasSound(volume)) {
+    PlacementGroupId keeping = new PlacementGroupId(table, volume.placementGroup());
+    if (holds(state, keeping) && !volumeFiles.hasSound(volume)) {
       lacking.add(keeping);
     }
     for (int i = 0; i < list.size(); i++) {
-      LotId lot = new LotId(table, list.lot(i));
+      PlacementGroupId placementGroup = new PlacementGroupId(table, list.placementGroup(i));
       FileId listed = FileId.segment(table, list.id(i), list.checksum(i));
-      shelf.noteListed(listed);
+      extentFiles.noteListed(listed);
       unlisted.removeLong(listed.extent());
-      for (FileId file : shelf.segmentsOf(table, listed.extent())) {
-        if (!file.equals(listed) || !wants(state, lot)) {
-          shelf.delete(file);
+      for (FileId file : extentFiles.segmentsOf(table, listed.extent())) {
+        if (!file.equals(listed) || !wants(state, placementGroup)) {
+          extentFiles.delete(file);
         }
       }
-      if (holds(state, lot) && !shelf.hasSound(listed, 0)) {
-        lacking.add(lot);
+      if (holds(state, placementGroup) && !extentFiles.hasSound(listed, 0)) {
+        lacking.add(placementGroup);
       }
     }
   }
@@ -400,16 +427,16 @@ final class ArchiveWatch {
     return file.segment() && state.extents().mayHaveArchived(file.table(), file.extent());
   }
 
-  private boolean wants(LedgerState state, LotId id) {
+  private boolean wants(LedgerState state, PlacementGroupId id) {
     return holds(state, id) || sparedUntilMillis.containsKey(id);
   }
 
-  private boolean holds(LedgerState state, LotId id) {
-    Lot lot = lotOf(state, id);
-    return lot != null && lot.holders().contains(ledger.self());
+  private boolean holds(LedgerState state, PlacementGroupId id) {
+    PlacementGroup placementGroup = placementGroupOf(state, id);
+    return placementGroup != null && placementGroup.holders().contains(ledger.self());
   }
 
-  private static @Nullable Lot lotOf(LedgerState state, LotId id) {
-    return state.extents().archiveOf(id.table).lots().get(id.lot);
+  private static @Nullable PlacementGroup placementGroupOf(LedgerState state, PlacementGroupId id) {
+    return state.extents().archiveOf(id.table).placementGroups().get(id.placementGroup);
   }
 }

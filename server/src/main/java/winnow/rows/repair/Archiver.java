@@ -18,7 +18,7 @@ import winnow.cluster.ledger.ForgottenStubs;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Lot;
+import winnow.cluster.ledger.PlacementGroup;
 import winnow.cluster.overlay.ZoneRule;
 
 /** Has the leader move old segments out of the ledger's state, one volume at a time. */
@@ -78,19 +78,23 @@ final class Archiver {
     }
   }
 
-  /** Holders that are about to change would begin lots of their own, and lots never merge. */
+  /**
+   * Holders that are about to change would begin placement groups of their own, and placement
+   * groups never merge.
+   */
   private boolean waitsForRepair(LedgerState state, VolumePlan plan, RepairPlanner planner) {
     Extents extents = state.extents();
     return extents.frozenOf(plan.table()).size() < OVERDUE_VOLUMES * size
         && Stream.concat(
                 plan.segments().stream().map(Frozen::holders),
-                extents.archiveOf(plan.table()).lots().values().stream().map(Lot::holders))
+                extents.archiveOf(plan.table()).placementGroups().values().stream()
+                    .map(PlacementGroup::holders))
             .anyMatch(holders -> planner.next(holders).isPresent());
   }
 
   private void add(VolumePlan plan, List<Integer> keepers, RepairPlanner planner) {
     busy = true;
-    VolumeShelf.Keep keep = new VolumeShelf.Keep(plan.table(), plan.number(), plan.list());
+    VolumeFiles.Keep keep = new VolumeFiles.Keep(plan.table(), plan.number(), plan.list());
     CompletableFuture<?>[] kept =
         keepers.stream()
             .map(node -> host.network().call(node, keep, host.patience().millis(KEEP_MILLIS)))

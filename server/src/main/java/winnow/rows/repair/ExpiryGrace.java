@@ -22,7 +22,7 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.RowHold;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.cluster.ledger.catalog.TableLifetime;
 
 /**
@@ -129,7 +129,7 @@ final class ExpiryGrace {
     if (hold != null && !hold.equals(seenHold)) {
       seen.forEach(
           (table, lifetime) -> {
-            for (RowFloor.Step step : lifetime.floor().steps()) {
+            for (ExpiryBound.Step step : lifetime.floor().steps()) {
               if (step.since() > hold.watermark()) {
                 heldMillis.put(new LifetimeCommand.Free(table, step.seq()), host.nowMillis());
               }
@@ -154,7 +154,7 @@ final class ExpiryGrace {
     Map<Command, Move> unfreed = new LinkedHashMap<>();
     seen.forEach(
         (table, lifetime) -> {
-          for (RowFloor.Step step : lifetime.floor().steps()) {
+          for (ExpiryBound.Step step : lifetime.floor().steps()) {
             if (step.seq() > lifetime.floor().freed()) {
               unfreed.put(
                   new LifetimeCommand.Free(table, step.seq()), new Move(table, now, step.since()));

@@ -14,12 +14,13 @@ import winnow.base.host.Loop;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.OtherCopies;
+import winnow.rows.store.ExtentFiles;
 import winnow.rows.store.FileId;
-import winnow.rows.store.Shelf;
 
 /**
- * Says which copies this node really has, without reading them through. A lot that the asker will
- * have read anyway is shown unless it is known to be lacking, since its volumes are slow to get.
+ * Says which copies this node really has, without reading them through. A placement group that the
+ * asker will have read anyway is shown unless it is known to be lacking, since its volumes are slow
+ * to get.
  */
 final class Inventory {
   private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
@@ -29,19 +30,25 @@ final class Inventory {
 
   private final Ledger ledger;
   private final Disk disk;
-  private final Shelf shelf;
+  private final ExtentFiles extentFiles;
   private final ArchiveWatch archives;
-  private final Lots lots;
+  private final PlacementGroupMender placementGroups;
   private final Loop loop;
   private boolean inspected;
   private boolean diskWorks;
 
-  Inventory(Ledger ledger, Disk disk, Shelf shelf, ArchiveWatch archives, Lots lots, Loop loop) {
+  Inventory(
+      Ledger ledger,
+      Disk disk,
+      ExtentFiles extentFiles,
+      ArchiveWatch archives,
+      PlacementGroupMender placementGroups,
+      Loop loop) {
     this.ledger = ledger;
     this.disk = disk;
-    this.shelf = shelf;
+    this.extentFiles = extentFiles;
     this.archives = archives;
-    this.lots = lots;
+    this.placementGroups = placementGroups;
     this.loop = loop;
   }
 
@@ -61,42 +68,43 @@ final class Inventory {
       return completedFuture(new OtherCopies.Shown(List.of()));
     }
     List<Integer> shown = new ArrayList<>();
-    List<Integer> doubtfulLots = new ArrayList<>();
+    List<Integer> doubtfulPlacementGroups = new ArrayList<>();
     for (int i = 0; i < holdings.size(); i++) {
       Holding holding = holdings.get(i);
       if (holding.isDroppedIn(ledger.state())) {
         shown.add(i);
-      } else if (holding.form() != Holding.Form.LOT) {
+      } else if (holding.form() != Holding.Form.PLACEMENT_GROUP) {
         if (has(holding, damagedToo) || hasFrozen(holding, damagedToo)) {
           shown.add(i);
         }
       } else if (damagedToo ? archives.isWhole(holding) : !archives.lacks(holding)) {
         shown.add(i);
       } else if (damagedToo) {
-        doubtfulLots.add(i);
+        doubtfulPlacementGroups.add(i);
       }
     }
     return Steps.each(
             loop,
-            doubtfulLots,
+            doubtfulPlacementGroups,
             position ->
-                lots.isSound(holdings.get(position), segment -> has(segment, true))
+                placementGroups
+                    .isSound(holdings.get(position), segment -> has(segment, true))
                     .exceptionallyCompose(_ -> completedFuture(false))
                     .thenApplyAsync(whole -> whole && shown.add(position), loop))
         .thenApply(_ -> new OtherCopies.Shown(shown));
   }
 
-  /** The shelf answers from memory, which outlasts a file or a whole disk. */
+  /** The list of files comes from memory, and outlasts a file or a whole disk. */
   private boolean inspect() {
-    Set<FileId> known = Set.copyOf(shelf.damagedFiles());
+    Set<FileId> known = Set.copyOf(extentFiles.damagedFiles());
     try {
-      shelf.testDisk();
-      shelf.findMissing();
+      extentFiles.testDisk();
+      extentFiles.findMissing();
     } catch (UncheckedIOException failure) {
       LOG.warn("This node cannot show its copies: {}", failure.getMessage());
       return false;
     }
-    shelf.damagedFiles().stream()
+    extentFiles.damagedFiles().stream()
         .filter(file -> !known.contains(file) && ArchiveWatch.isArchived(ledger.state(), file))
         .forEach(file -> archives.doubt(file.table()));
     return true;
@@ -110,7 +118,10 @@ final class Inventory {
 
   private boolean has(Holding holding, boolean damagedToo) {
     FileId file = FileId.of(holding);
-    return shelf.hasSound(file, holding.rows())
-        || (damagedToo && file.segment() && shelf.has(file) && disk.surelyExists(file.path()));
+    return extentFiles.hasSound(file, holding.rows())
+        || (damagedToo
+            && file.segment()
+            && extentFiles.has(file)
+            && disk.surelyExists(file.path()));
   }
 }

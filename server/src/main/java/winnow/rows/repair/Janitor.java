@@ -68,10 +68,10 @@ final class Janitor {
   void sweep(LedgerState state) {
     sparedUntilMillis.values().removeIf(until -> until <= host.nowMillis());
     try {
-      store.shelf().trimSpares(!store.health().room().allows(Use.COPY));
+      store.extentFiles().trimSpares(!store.health().room().allows(Use.COPY));
       watched.removeIf(file -> settle(state, file));
       store
-          .shelf()
+          .extentFiles()
           .takeArrivals(
               file -> {
                 onArrival.accept(file);
@@ -80,9 +80,10 @@ final class Janitor {
                 }
               });
       if (sweepsUntilListing-- == 0) {
-        store.shelf().findMissing();
+        store.extentFiles().findMissing();
         sweepsUntilListing =
-            Math.max(MIN_SWEEPS_PER_LISTING - 1, store.shelf().count() / FILES_LISTED_PER_SWEEP);
+            Math.max(
+                MIN_SWEEPS_PER_LISTING - 1, store.extentFiles().count() / FILES_LISTED_PER_SWEEP);
       }
     } catch (UncheckedIOException failure) {
       store.health().failed(failure);
@@ -100,12 +101,12 @@ final class Janitor {
     }
     Holding holding = Holding.find(state, file.table(), file.extent());
     if (!isNeeded(state, file, holding)) {
-      store.shelf().delete(file);
+      store.extentFiles().delete(file);
       return true;
     }
     boolean listed = holding != null && holding.isSegment() && file.segment();
     if (listed) {
-      store.shelf().noteListed(file);
+      store.extentFiles().noteListed(file);
     }
     return listed;
   }
@@ -121,6 +122,6 @@ final class Janitor {
     }
     FileId segment = FileId.of(holding);
     return holder
-        && (file.equals(segment) || (!file.segment() && !store.shelf().hasSound(segment, 0)));
+        && (file.equals(segment) || (!file.segment() && !store.extentFiles().hasSound(segment, 0)));
   }
 }

@@ -27,8 +27,10 @@ import winnow.rows.store.Throttle;
 
 /** Carries out single repairs. Its methods run on the loop that the janitor runs on. */
 final class Mender {
-  /** A lot is read through segment by segment, and may take this much longer for each. */
-  private static final long LOT_SEGMENT_MILLIS = 1_000;
+  /**
+   * A placement group is read through segment by segment, and may take this much longer for each.
+   */
+  private static final long PLACEMENT_GROUP_SEGMENT_MILLIS = 1_000;
 
   private final Host host;
   private final Ledger ledger;
@@ -36,7 +38,7 @@ final class Mender {
   private final Loop loop;
   private final Janitor janitor;
   private final ArchiveWatch archives;
-  private final Lots lots;
+  private final PlacementGroupMender placementGroups;
 
   Mender(
       Host host,
@@ -45,14 +47,14 @@ final class Mender {
       Loop loop,
       Janitor janitor,
       ArchiveWatch archives,
-      Lots lots) {
+      PlacementGroupMender placementGroups) {
     this.host = host;
     this.ledger = ledger;
     this.store = store;
     this.loop = loop;
     this.janitor = janitor;
     this.archives = archives;
-    this.lots = lots;
+    this.placementGroups = placementGroups;
   }
 
   CompletableFuture<?> close(Holding holding) {
@@ -61,11 +63,12 @@ final class Mender {
 
   /** Fetches the copy afresh. What is left of this node's own is the last resort. */
   CompletableFuture<?> fetch(Holding holding, Throttle throttle) {
-    if (holding.form() == Holding.Form.LOT) {
-      return lots.fetch(
+    if (holding.form() == Holding.Form.PLACEMENT_GROUP) {
+      return placementGroups
+          .fetch(
               holding,
               one ->
-                  store.shelf().hasSound(FileId.of(one), 0)
+                  store.extentFiles().hasSound(FileId.of(one), 0)
                       ? completedFuture(true)
                       : fetch(one, throttle))
           .thenRunAsync(() -> archives.noteFetched(holding), loop);
@@ -91,7 +94,7 @@ final class Mender {
     }
     return download
         .apply(sources)
-        .whenComplete((_, _) -> store.shelf().noteListed(FileId.of(holding)));
+        .whenComplete((_, _) -> store.extentFiles().noteListed(FileId.of(holding)));
   }
 
   /** Fails as the fetch did, unless this is a log of which only a segment is left. */
@@ -128,10 +131,13 @@ final class Mender {
         .thenApply(_ -> true);
   }
 
-  /** Makes this node one more holder. The rate is asked for anew for each segment of a lot. */
+  /**
+   * Makes this node one more holder. The rate is asked for anew for each segment of a placement
+   * group.
+   */
   CompletableFuture<?> join(Holding holding, List<Integer> holders, Supplier<Throttle> rate) {
-    if (holding.form() == Holding.Form.LOT) {
-      return joinLot(holding, holders, rate);
+    if (holding.form() == Holding.Form.PLACEMENT_GROUP) {
+      return joinPlacementGroup(holding, holders, rate);
     }
     FileId file = FileId.of(holding);
     janitor.spare(file);
@@ -141,13 +147,13 @@ final class Mender {
   }
 
   /**
-   * A segment of which no sound copy can be had must not keep the rest of its lot short of copies.
-   * This node then takes a damaged copy, since the ledger lets any holder but the last be retired.
-   * It says that it lacks the lot, keeps trying, and does not vouch for it, so no other holder is
-   * dropped on its account.
+   * A segment of which no sound copy can be had must not keep the rest of its placement group short
+   * of copies. This node then takes a damaged copy, since the ledger lets any holder but the last
+   * be retired. It says that it lacks the placement group, keeps trying, and does not vouch for it,
+   * so no other holder is dropped on its account.
    */
-  private CompletableFuture<?> joinLot(
-      Holding lot, List<Integer> holders, Supplier<Throttle> rate) {
+  private CompletableFuture<?> joinPlacementGroup(
+      Holding placementGroup, List<Integer> holders, Supplier<Throttle> rate) {
     AtomicBoolean incomplete = new AtomicBoolean();
     Function<Holding, CompletableFuture<?>> fetchIfPossible =
         segment -> {
@@ -156,7 +162,10 @@ final class Mender {
               .thenApply(_ -> true)
               .exceptionallyComposeAsync(
                   failure -> {
-                    if (!isDamage(failure) || !isShort(lot) || !asksAll || !areAllUp(segment)) {
+                    if (!isDamage(failure)
+                        || !isShort(placementGroup)
+                        || !asksAll
+                        || !areAllUp(segment)) {
                       return CompletableFuture.failedFuture(failure);
                     }
                     incomplete.set(true);
@@ -164,14 +173,15 @@ final class Mender {
                   },
                   loop);
         };
-    archives.spare(lot);
-    return lots.fetch(lot, fetchIfPossible)
-        .thenCompose(_ -> ledger.propose(lot.moveTo(holders)))
+    archives.spare(placementGroup);
+    return placementGroups
+        .fetch(placementGroup, fetchIfPossible)
+        .thenCompose(_ -> ledger.propose(placementGroup.moveTo(holders)))
         .whenCompleteAsync(
             (_, failure) -> {
-              archives.release(lot, failure == null);
+              archives.release(placementGroup, failure == null);
               if (incomplete.get()) {
-                archives.noteLacking(lot);
+                archives.noteLacking(placementGroup);
               }
             },
             loop);
@@ -216,7 +226,9 @@ final class Mender {
   CompletableFuture<?> keepOnly(Holding holding, RepairPlanner.Step step, long index) {
     CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
     for (int holder : step.vouchers()) {
-      var answer = new Vouch(holding, index).ask(host, ledger.state(), holder, LOT_SEGMENT_MILLIS);
+      var answer =
+          new Vouch(holding, index)
+              .ask(host, ledger.state(), holder, PLACEMENT_GROUP_SEGMENT_MILLIS);
       all = all.thenCombine(answer, Boolean::logicalAnd);
     }
     return all.thenCompose(
@@ -238,10 +250,11 @@ final class Mender {
     if (holding.isDroppedIn(ledger.state())) {
       return completedFuture(true);
     }
-    if (holding.form() != Holding.Form.LOT) {
+    if (holding.form() != Holding.Form.PLACEMENT_GROUP) {
       return completedFuture(isSound(holding) || hasFrozenSoundly(holding));
     }
-    return lots.isSound(holding, this::isSound)
+    return placementGroups
+        .isSound(holding, this::isSound)
         .thenApplyAsync(
             sound -> {
               if (!sound) {
@@ -260,7 +273,7 @@ final class Mender {
 
   private boolean isSound(Holding holding) {
     FileId file = FileId.of(holding);
-    return store.shelf().hasSound(file, holding.rows())
-        && store.shelf().scrub(file, holding.rows()) > 0;
+    return store.extentFiles().hasSound(file, holding.rows())
+        && store.extentFiles().scrub(file, holding.rows()) > 0;
   }
 }

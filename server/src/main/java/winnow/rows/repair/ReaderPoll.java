@@ -4,7 +4,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
-import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.RunningReads;
@@ -29,7 +28,7 @@ final class ReaderPoll {
 
   /** Asks all nodes that are up, unless they are being asked or have been since this time. */
   void askUnlessSince(Cluster cluster, long millis) {
-    if (canAsk() && asked.isEmpty() && askedMillis < millis) {
+    if (asked.isEmpty() && askedMillis < millis) {
       askedMillis = host.nowMillis();
       for (int node : cluster.members().keySet()) {
         if (cluster.isUp(node)) {
@@ -53,21 +52,14 @@ final class ReaderPoll {
     }
   }
 
-  /**
-   * Whether the last {@link #collect} ended a poll that began at this time or later. It is always
-   * true while the cluster may have nodes of 0.6.0, which cannot be asked.
-   */
+  /** Whether the last {@link #collect} ended a poll that began at this time or later. */
   boolean hasJustHeard(long sinceMillis) {
-    return !canAsk() || (justHeard && askedMillis >= sinceMillis);
+    return justHeard && askedMillis >= sinceMillis;
   }
 
   /** Whether a member was down or silent in the last poll that ended. */
   boolean missedSome() {
     return missedSome;
-  }
-
-  private static boolean canAsk() {
-    return ClusterLevel.current() > ClusterLevel.FIRST;
   }
 
   boolean isReadBelow(long table, long watermark) {

@@ -107,19 +107,20 @@ public final class Repair {
     this.ledger = ledger;
     this.store = store;
     this.loop = host.loop("repair");
-    VolumeShelf volumes = new VolumeShelf(host.disk());
+    VolumeFiles volumes = new VolumeFiles(host.disk());
     volumes.serve(host);
     this.archives = new ArchiveWatch(host, ledger, store, volumes, loop);
     this.archiver = new Archiver(host, ledger, loop);
-    this.stubs = new StubCutter(host, ledger, store.shelf());
+    this.stubs = new StubCutter(host, ledger, store.extentFiles());
     this.remover = new StubRemover(host, ledger, loop);
     GreatestKey.serve(host, ledger, store);
     this.grace = new ExpiryGrace(host, ledger);
     this.janitor = new Janitor(host, ledger.self(), store, archives, stubs::noteArrival);
-    Lots lots = new Lots(host, ledger, volumes, loop);
-    this.mender = new Mender(host, ledger, store, loop, janitor, archives, lots);
+    PlacementGroupMender placementGroups = new PlacementGroupMender(host, ledger, volumes, loop);
+    this.mender = new Mender(host, ledger, store, loop, janitor, archives, placementGroups);
     this.losses = new Losses(mender, loop);
-    this.inventory = new Inventory(ledger, host.disk(), store.shelf(), archives, lots, loop);
+    this.inventory =
+        new Inventory(ledger, host.disk(), store.extentFiles(), archives, placementGroups, loop);
     this.repairRate = new Throttle(host.settings().getLong(Setting.REPAIR_BYTES_PER_SECOND));
     this.balanceRate = new Throttle(host.settings().getLong(Setting.BALANCE_BYTES_PER_SECOND));
     this.balanceRows = host.settings().getLong(Setting.BALANCE_LEAST_ROWS);
@@ -135,7 +136,7 @@ public final class Repair {
         .serve(OtherCopies.Ask.class, repair.loop, (_, ask) -> repair.inventory.show(ask));
     host.meters().gauge("winnow.repair.lacking", repair, Repair::lacking);
     repair.loop.execute(repair::catchUp);
-    Scrubber.start(host, ledger, store.shelf());
+    Scrubber.start(host, ledger, store.extentFiles());
     return repair;
   }
 
@@ -185,7 +186,7 @@ public final class Repair {
     planner = plannerFor(state.cluster(), balance);
     archiver.advance(planner);
     List<Holding> lacked = lackedSegments(state);
-    lacked.addAll(archives.lackedLots(state));
+    lacked.addAll(archives.lackedPlacementGroups(state));
     List<Holding> moves = segmentsToMove(state);
     for (Extent extent : state.extents().unfrozen().values()) {
       Holding log = Holding.of(extent);
@@ -198,6 +199,10 @@ public final class Repair {
     losses.survey(lacked);
     noteLacking(lacked);
     noteShortfall(beganPass);
+    if (state.cluster().isRestarting(ledger.self())) {
+      // Its key shards catch up first.
+      moves.removeIf(holding -> holding.isFrozen() && !isUrgent(holding));
+    }
     moves.sort(
         Comparator.comparingLong(h -> h.holders().stream().filter(state.cluster()::isUp).count()));
     queue.clear();
@@ -217,7 +222,7 @@ public final class Repair {
     archiver.noteChange(state, segment.table());
     FileId file = FileId.of(segment);
     if (!segment.holders().contains(ledger.self()) || segment.in(state) == null) {
-      if (store.shelf().has(file)) {
+      if (store.extentFiles().has(file)) {
         janitor.watch(file);
       }
     } else if (lacks(segment)) {
@@ -227,7 +232,7 @@ public final class Repair {
 
   private List<Holding> lackedSegments(LedgerState state) {
     List<Holding> lacked = new ArrayList<>();
-    doubtful.addAll(store.shelf().damagedFiles());
+    doubtful.addAll(store.extentFiles().damagedFiles());
     doubtful.removeIf(
         file -> {
           Holding holding = Holding.find(state, file.table(), file.extent());
@@ -271,7 +276,7 @@ public final class Repair {
     lacking = lacked.size();
     Set<Long> extents = new HashSet<>();
     lacked.forEach(holding -> extents.add(holding.extent()));
-    // Lots are found later than segments, once their volumes have been read.
+    // Placement groups are found later than segments, once their volumes have been read.
     if (shortfall == null && lackedAtStart.addAll(Sets.difference(extents, setbacks.keySet()))) {
       LOG.warn("This node lacks {} extents that it should hold, and will fetch them", lacking);
     }
@@ -296,9 +301,9 @@ public final class Repair {
   private boolean lacks(Holding holding) {
     return holding.rows() > 0
         && holding.holders().contains(ledger.self())
-        && (holding.form() == Holding.Form.LOT
+        && (holding.form() == Holding.Form.PLACEMENT_GROUP
             ? archives.lacks(holding)
-            : !store.shelf().hasSound(FileId.of(holding), holding.rows()));
+            : !store.extentFiles().hasSound(FileId.of(holding), holding.rows()));
   }
 
   private boolean actsOn(Holding holding) {
@@ -330,7 +335,7 @@ public final class Repair {
     }
   }
 
-  /** A holder may be lost while a lot is on its way. */
+  /** A holder may be lost while a placement group is on its way. */
   private Throttle unhurriedRate(Holding holding) {
     return isUrgent(holding) ? repairRate : balanceRate;
   }
@@ -365,7 +370,7 @@ public final class Repair {
   }
 
   private static int slotsFor(Holding holding) {
-    return holding.form() == Holding.Form.LOT
+    return holding.form() == Holding.Form.PLACEMENT_GROUP
         ? MAX_SLOTS_EACH
         : Math.clamp(holding.rows() / ROWS_PER_SLOT, 1, MAX_SLOTS_EACH);
   }

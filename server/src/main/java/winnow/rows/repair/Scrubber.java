@@ -9,8 +9,8 @@ import winnow.base.host.Setting;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.rows.store.ExtentFiles;
 import winnow.rows.store.FileId;
-import winnow.rows.store.Shelf;
 
 /** Slowly reads every file again, so that damage is mended while other copies are still good. */
 final class Scrubber {
@@ -21,7 +21,7 @@ final class Scrubber {
 
   private final Host host;
   private final Ledger ledger;
-  private final Shelf shelf;
+  private final ExtentFiles extentFiles;
   private final Loop loop;
   private final long bytesPerSecond;
   private final long pauseMillis;
@@ -29,33 +29,38 @@ final class Scrubber {
   private @Nullable FileId segment;
   private long passStartMillis;
 
-  private Scrubber(Host host, Ledger ledger, Shelf shelf) {
+  /** The part of the rest after this pass that was taken between its files. */
+  private long restedMillis;
+
+  private Scrubber(Host host, Ledger ledger, ExtentFiles extentFiles) {
     this.host = host;
     this.ledger = ledger;
-    this.shelf = shelf;
+    this.extentFiles = extentFiles;
     this.loop = host.loop("scrub");
     this.bytesPerSecond = Math.max(1, host.settings().getLong(Setting.SCRUB_BYTES_PER_SECOND));
     this.pauseMillis = host.settings().getLong(Setting.SCRUB_PAUSE_MILLIS);
   }
 
-  static void start(Host host, Ledger ledger, Shelf shelf) {
-    Scrubber scrubber = new Scrubber(host, ledger, shelf);
+  static void start(Host host, Ledger ledger, ExtentFiles extentFiles) {
+    Scrubber scrubber = new Scrubber(host, ledger, extentFiles);
     scrubber.loop.after(scrubber.pauseMillis, scrubber::beginPass);
   }
 
   private void beginPass() {
     passStartMillis = host.nowMillis();
-    left.addAll(shelf.logs());
+    restedMillis = 0;
+    left.addAll(extentFiles.logs());
     next();
   }
 
   private void next() {
     if (left.isEmpty()) {
-      segment = shelf.segmentAfter(segment);
+      segment = extentFiles.segmentAfter(segment);
     }
     FileId file = left.isEmpty() ? segment : left.remove();
     if (file == null) {
-      long rest = REST_PER_WORK * (host.nowMillis() - passStartMillis);
+      long rest =
+          REST_PER_WORK * (host.nowMillis() - passStartMillis - restedMillis) - restedMillis;
       loop.after(Math.max(pauseMillis, rest), this::beginPass);
       return;
     }
@@ -63,7 +68,12 @@ final class Scrubber {
     Holding holding = Holding.find(state, file.table(), file.extent());
     boolean listed =
         holding == null ? ArchiveWatch.isArchived(state, file) : FileId.of(holding).equals(file);
-    long bytes = listed ? shelf.scrub(file, holding == null ? 0 : holding.rows()) : 0;
-    loop.after(1000 * Math.max(bytes, LEAST_BYTES) / bytesPerSecond, this::next);
+    long startMillis = host.nowMillis();
+    long bytes = listed ? extentFiles.scrub(file, holding == null ? 0 : holding.rows()) : 0;
+    long paceMillis = 1000 * Math.max(bytes, LEAST_BYTES) / bytesPerSecond;
+    // A file takes longer when the disk or the processor is busy, and then others get more of them.
+    long restMillis = Math.max(0, REST_PER_WORK * (host.nowMillis() - startMillis) - paceMillis);
+    restedMillis += restMillis;
+    loop.after(paceMillis + restMillis, this::next);
   }
 }

@@ -15,25 +15,27 @@ import winnow.cluster.ledger.ArchiveCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Extents;
 import winnow.cluster.ledger.Frozen;
-import winnow.cluster.ledger.Lot;
+import winnow.cluster.ledger.PlacementGroup;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Segments;
 
 /**
- * A table's next volume: which of its segments leave the ledger's state, and into which lots.
+ * A table's next volume: which of its segments leave the ledger's state, and into which placement
+ * groups.
  *
  * @param segments in order of their ids
- * @param lots one for each segment
+ * @param placementGroups one for each segment
  */
-public record VolumePlan(long table, int number, List<Frozen> segments, List<Long> lots) {
+public record VolumePlan(
+    long table, int number, List<Frozen> segments, List<Long> placementGroups) {
   /**
-   * A lot grows to this share of what its holders have. So their lots stay few, and yet each is
-   * small enough to be moved, by many nodes at once.
+   * A placement group grows to this share of what its holders have. So their placement groups stay
+   * few, and yet each is small enough to be moved, by many nodes at once.
    */
-  private static final int LOTS_PER_SET = 4 * RepairPlanner.LANES;
+  private static final int PLACEMENT_GROUPS_PER_SET = 4 * RepairPlanner.LANES;
 
-  /** Any lot may have this many rows, and as many segments as a volume. */
-  private static final long SMALL_LOT_ROWS = 8 << 20;
+  /** Any placement group may have this many rows, and as many segments as a volume. */
+  private static final long SMALL_PLACEMENT_GROUP_ROWS = 8 << 20;
 
   /**
    * Null unless one is due. The newest {@code size} segments stay, since most reads want only
@@ -55,11 +57,11 @@ public record VolumePlan(long table, int number, List<Frozen> segments, List<Lon
     }
     List<Frozen> segments = oldest.subList(from, from + size);
     return new VolumePlan(
-        table, archive.nextNumber(), segments, lotsFor(extents, archive, segments));
+        table, archive.nextNumber(), segments, placementGroupsFor(extents, archive, segments));
   }
 
   public SegmentList list() {
-    return SegmentList.of(segments, lots);
+    return SegmentList.of(segments, placementGroups);
   }
 
   /** Those who are to keep the list. */
@@ -72,33 +74,39 @@ public record VolumePlan(long table, int number, List<Frozen> segments, List<Lon
         table,
         number,
         segments.stream().map(Frozen::id).toList(),
-        lots,
+        placementGroups,
         list().checksum(),
         keepers);
   }
 
-  private static List<Long> lotsFor(Extents extents, Archive archive, List<Frozen> segments) {
-    Map<List<Integer>, Map<Long, Segments.Sums>> lotsBySet = new HashMap<>();
-    for (Lot lot : archive.lots().values()) {
-      lotsBySet.computeIfAbsent(lot.holders(), _ -> new TreeMap<>()).put(lot.id(), lot.sums());
+  private static List<Long> placementGroupsFor(
+      Extents extents, Archive archive, List<Frozen> segments) {
+    Map<List<Integer>, Map<Long, Segments.Sums>> placementGroupsBySet = new HashMap<>();
+    for (PlacementGroup placementGroup : archive.placementGroups().values()) {
+      placementGroupsBySet
+          .computeIfAbsent(placementGroup.holders(), _ -> new TreeMap<>())
+          .put(placementGroup.id(), placementGroup.sums());
     }
     List<Long> chosen = new ArrayList<>();
     for (Frozen segment : segments) {
       Segments.Sums held = requireNonNull(extents.sets().get(segment.holders())).sums();
-      long mostRows = Math.max(SMALL_LOT_ROWS, held.rows() / LOTS_PER_SET);
-      int mostSegments = Math.max(segments.size(), held.segments() / LOTS_PER_SET);
-      Map<Long, Segments.Sums> lots =
-          lotsBySet.computeIfAbsent(segment.holders(), _ -> new TreeMap<>());
-      long lot =
-          lots.entrySet().stream()
+      long mostRows = Math.max(SMALL_PLACEMENT_GROUP_ROWS, held.rows() / PLACEMENT_GROUPS_PER_SET);
+      int mostSegments = Math.max(segments.size(), held.segments() / PLACEMENT_GROUPS_PER_SET);
+      Map<Long, Segments.Sums> placementGroups =
+          placementGroupsBySet.computeIfAbsent(segment.holders(), _ -> new TreeMap<>());
+      long placementGroup =
+          placementGroups.entrySet().stream()
               .filter(
                   one ->
                       one.getValue().rows() < mostRows && one.getValue().segments() < mostSegments)
               .map(Map.Entry::getKey)
               .findFirst()
               .orElse(segment.id());
-      lots.merge(lot, new Segments.Sums(1, segment.rows(), segment.losers()), Segments.Sums::plus);
-      chosen.add(lot);
+      placementGroups.merge(
+          placementGroup,
+          new Segments.Sums(1, segment.rows(), segment.losers()),
+          Segments.Sums::plus);
+      chosen.add(placementGroup);
     }
     return chosen;
   }

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Objects;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Supplier;
@@ -65,6 +66,7 @@ final class ChunkReader {
   private final DiskFile file;
   private final long size;
   private final @Nullable StubFormat stub;
+  private final @Nullable ColdBytes cold;
   private final @Nullable MemorySegment mapping;
   private final long[] missEnds = new long[16];
   private int misses;
@@ -76,21 +78,32 @@ final class ChunkReader {
 
   ChunkReader(DiskFile file, boolean mapped) {
     this.stub = null;
+    this.cold = null;
     this.file = file;
     this.mapping = mapped ? file.mapForProbes() : null;
     this.size = mapping == null ? file.size() : mapping.byteSize();
   }
 
   /** Reads a stub by the positions of its segment. Stubs are seldom read, so none is mapped. */
-  ChunkReader(DiskFile file, StubFormat stub) {
+  ChunkReader(DiskFile file, StubFormat stub, @Nullable ColdBytes cold) {
     this.stub = stub;
+    this.cold = cold;
     this.file = file;
     this.mapping = null;
     this.size = stub.segmentBytes();
   }
 
+  /** Reads this stub as the whole segment. */
+  ChunkReader with(ColdBytes rest) {
+    return new ChunkReader(file, Objects.requireNonNull(stub), rest);
+  }
+
   boolean isStub() {
-    return stub != null;
+    return stub != null && cold == null;
+  }
+
+  @Nullable ColdBytes cold() {
+    return cold;
   }
 
   /** False for a chunk that a stub has left out. */
@@ -206,6 +219,10 @@ final class ChunkReader {
 
   private void copy(long position, int length, byte[] into) {
     requireInside(position, length);
+    if (cold != null && length > 0 && Objects.requireNonNull(stub).find(position, length) < 0) {
+      cold.read(position, into, length);
+      return;
+    }
     try {
       if (mapping == null) {
         file.read(inFile(position, length), into, 0, length);
@@ -230,7 +247,7 @@ final class ChunkReader {
   private long inFile(long position, int length) {
     long found = stub == null ? position : length == 0 ? 0 : stub.find(position, length);
     if (found < 0) {
-      throw new WinnowException(SqlState.UNAVAILABLE, "its rows have expired");
+      throw new WinnowException(SqlState.UNAVAILABLE, "its rows have expired, or are cold");
     }
     return found;
   }
@@ -246,9 +263,11 @@ final class ChunkReader {
     return SegmentFormat.damaged("the bytes at " + position + " cannot be read: " + fault);
   }
 
-  private static void requireChecksum(Chunk chunk, int found, int expected) {
+  private void requireChecksum(Chunk chunk, int found, int expected) {
     if (found != expected) {
-      throw SegmentFormat.damaged("the bytes at " + chunk.position() + " fail their checksum");
+      throw cold != null && !has(chunk)
+          ? cold.reject(chunk.position(), chunk.end())
+          : SegmentFormat.damaged("the bytes at " + chunk.position() + " fail their checksum");
     }
   }
 

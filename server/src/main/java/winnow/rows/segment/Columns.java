@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
+import winnow.base.row.WinnowException;
 
 /** Some equally long columns of a file, each opened at its first use. Safe from any thread. */
 final class Columns {
@@ -58,8 +59,20 @@ final class Columns {
       throw new IllegalArgumentException("row " + (selected.end() - 1) + " of " + rows);
     }
     List<Column> values = new ArrayList<>(wanted.length);
+    WinnowException awaited = null;
     for (int column : wanted) {
-      values.add(get(column).read(selected, supply));
+      try {
+        values.add(get(column).read(selected, supply));
+      } catch (WinnowException failure) {
+        if (!ColdBytes.areAwaited(failure)) {
+          throw failure;
+        }
+        // The other columns ask for their bytes in the same wave.
+        awaited = failure;
+      }
+    }
+    if (awaited != null) {
+      throw awaited;
     }
     return new Batch(selected.count(), values);
   }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import winnow.base.row.BytesColumn;
 
 /** Numbers a column's distinct values in the order in which they first appear. */
-final class DictionaryBuilder {
+public final class DictionaryBuilder {
   private static final int MAX_ENTRIES = 1 << 17;
   private static final int MAX_BYTES = 4 << 20;
   private static final int SHORT_BYTES = 12;
@@ -38,7 +38,7 @@ final class DictionaryBuilder {
   private int maxEntries = MAX_ENTRIES;
 
   /** Lowers or raises the most entries that it takes. */
-  void limit(int entries) {
+  public void limit(int entries) {
     maxEntries = entries;
   }
 
@@ -48,7 +48,7 @@ final class DictionaryBuilder {
    * @return false if the values repeat too rarely or no longer fit. They are then not added, and
    *     nothing more may be.
    */
-  boolean add(BytesColumn column, long[] codes) {
+  public boolean add(BytesColumn column, long[] codes) {
     int before = size;
     int present = column.size();
     boolean fits = true;
@@ -109,11 +109,11 @@ final class DictionaryBuilder {
     return missed;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  BytesColumn entries(int from, int to) {
+  public BytesColumn entries(int from, int to) {
     return new BytesColumn(data, Arrays.copyOfRange(offsets, from, to + 1), null, to - from);
   }
 

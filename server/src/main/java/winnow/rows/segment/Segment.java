@@ -38,12 +38,23 @@ public final class Segment implements Rows, AutoCloseable {
     this.file = file;
     sizeBytes = whole.size();
     StubFormat stub = StubFormat.read(whole);
-    in = stub == null ? whole : new ChunkReader(file, stub);
+    in = stub == null ? whole : new ChunkReader(file, stub, null);
     footer = SegmentFormat.readFooter(in);
     seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
     losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));
     columns = new Columns(in, footer.columns(), footer.rows());
     fixedHeapBytes = BASE_HEAP_BYTES + seqs.heapBytes() + losers.getLongSizeInBytes();
+  }
+
+  private Segment(Segment stub, ColdBytes rest) {
+    file = stub.file;
+    in = stub.in.with(rest);
+    sizeBytes = in.size();
+    footer = stub.footer;
+    seqs = stub.seqs;
+    losers = stub.losers;
+    columns = new Columns(in, footer.columns(), footer.rows());
+    fixedHeapBytes = BASE_HEAP_BYTES;
   }
 
   /**
@@ -108,6 +119,32 @@ public final class Segment implements Rows, AutoCloseable {
   /** How far its table must be freed for this file to be a whole copy: 0 unless it is a stub. */
   public long stubEnd() {
     return isStub() ? seqs().seqAt(rows() - 1) + 1 : 0;
+  }
+
+  /** The size of the segment, also if this is its stub. */
+  public long wholeBytes() {
+    return in.size();
+  }
+
+  /** The whole segment of this stub, for as long as the stub is open. It is not to be closed. */
+  public Segment with(ColdBytes rest) {
+    return new Segment(this, rest);
+  }
+
+  /** Null unless it was made {@link #with} cold bytes. Positions that it lacks are left out. */
+  public @Nullable ColdColumns coldColumns(List<Integer> wanted) {
+    ColdBytes cold = in.cold();
+    return cold == null
+        ? null
+        : new ColdColumns(
+            cold,
+            columns,
+            footer.columns(),
+            wanted.stream()
+                .mapToInt(at -> at)
+                .filter(at -> at >= 0 && at < columnCount() && !in.has(footer.columns().get(at)))
+                .distinct()
+                .toArray());
   }
 
   /** Writes its stub to an empty file, which the caller checks, syncs and closes. */
@@ -226,10 +263,30 @@ public final class Segment implements Rows, AutoCloseable {
   public @Nullable Totals totals(int by, boolean ofLosers) {
     for (Totals table : allTotals()) {
       if (table.entry().by() == by && table.entry().ofLosers() == ofLosers) {
+        requireTotals(by);
         return table;
       }
     }
     return null;
+  }
+
+  /** The tables lie one after another, and each ends with its last index. */
+  private void requireTotals(int by) {
+    ColdBytes cold = in.cold();
+    if (cold == null) {
+      return;
+    }
+    long start = footer.columns().getLast().end();
+    LongStream.Builder bounds = LongStream.builder();
+    for (Totals table : allTotals()) {
+      List<Chunk> indexes = table.entry().indexes();
+      long end = indexes.isEmpty() ? start : indexes.getLast().end();
+      if (table.entry().by() == by) {
+        bounds.add(start).add(end);
+      }
+      start = end;
+    }
+    cold.require(bounds.build().toArray());
   }
 
   /** Whether every group of every table of totals adds up to what its rows do. */

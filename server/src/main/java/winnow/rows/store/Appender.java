@@ -22,27 +22,27 @@ final class Appender {
   private static final long HEAP_PER_LOOP = 32 << 20;
 
   private final LogLoops loops;
-  private final Shelf shelf;
+  private final ExtentFiles extentFiles;
   private final LogOrigins origins;
   private final DiskHealth health;
   private final Map<FileId, Unsynced> unsynced = new ConcurrentHashMap<>();
 
-  private Appender(LogLoops loops, Shelf shelf, LogOrigins origins, DiskHealth health) {
+  private Appender(LogLoops loops, ExtentFiles extentFiles, LogOrigins origins, DiskHealth health) {
     this.loops = loops;
-    this.shelf = shelf;
+    this.extentFiles = extentFiles;
     this.origins = origins;
     this.health = health;
   }
 
   /** Several loops run side by side, so that the fsyncs of different logs overlap. */
-  static void start(Host host, Shelf shelf, LogOrigins origins, DiskHealth health) {
+  static void start(Host host, ExtentFiles extentFiles, LogOrigins origins, DiskHealth health) {
     long affordable =
         Math.min(4L * Math.max(LEAST_CORES, host.cores()), host.memoryBytes() / HEAP_PER_LOOP);
     List<Loop> loops =
         IntStream.range(0, Math.clamp(affordable, 2, MAX_LOOPS))
             .mapToObj(i -> host.loop("log-" + i))
             .toList();
-    Appender appender = new Appender(new LogLoops(loops), shelf, origins, health);
+    Appender appender = new Appender(new LogLoops(loops), extentFiles, origins, health);
     host.network()
         .serve(
             Append.class,
@@ -59,10 +59,10 @@ final class Appender {
   private void write(Append append, CompletableFuture<Append.Stored> answer) {
     FileId id = FileId.log(append.table(), append.extent());
     try {
-      health.reserve(
-          append.marker() ? Use.MARKER : Use.ROWS,
-          append.blocks().stream().mapToLong(block -> block.length).sum());
-      boolean isNew = !shelf.has(id);
+      health
+          .claim(append.marker() ? Use.MARKER : Use.ROWS)
+          .take(append.blocks().stream().mapToLong(block -> block.length).sum());
+      boolean isNew = !extentFiles.has(id);
       if (isNew) {
         origins.note(append.opening());
       } else {
@@ -70,7 +70,7 @@ final class Appender {
       }
       Unsynced group = unsynced.get(id);
       if (group == null) {
-        group = new Unsynced(shelf.leaseOrCreateLog(id), new ArrayList<>());
+        group = new Unsynced(extentFiles.leaseOrCreateLog(id), new ArrayList<>());
         unsynced.put(id, group);
         loops.execute(id.extent(), () -> sync(id));
       }
@@ -104,7 +104,7 @@ final class Appender {
   private WinnowException noted(FileId id, RuntimeException failure) {
     if (failure instanceof UncheckedIOException) {
       health.failed(failure);
-      shelf.blame(id, failure);
+      extentFiles.blame(id, failure);
     }
     return WinnowException.of(failure);
   }

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
@@ -49,7 +50,7 @@ final class ComparedFiles {
   synchronized void add(FileId file, ComparedLosers more) {
     mayHaveAny = true;
     byte[] bytes = FORMAT.seal(of(file).plus(more));
-    try (DiskFile draft = disk.create(DRAFT)) {
+    try (DiskFile draft = disk.create(DRAFT, DiskClaim.UNLIMITED)) {
       draft.write(0, bytes, 0, bytes.length);
     }
     disk.rename(DRAFT, pathOf(file));

@@ -6,6 +6,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.DiskCalls;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskRoom;
 import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
@@ -14,7 +15,6 @@ import winnow.base.host.Setting;
 import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Member.Lack;
@@ -54,7 +54,7 @@ public final class DiskHealth {
     this.host = host;
     this.ledger = ledger;
     this.loop = host.loop("disk-health");
-    this.room = DiskRoom.of(host.disk(), host.settings());
+    this.room = host.room();
     this.refusedCopy = room.new Refusal();
   }
 
@@ -68,8 +68,12 @@ public final class DiskHealth {
     return health;
   }
 
-  /** Asks leave to write this much. */
-  public void reserve(Use use, long bytes) {
+  /** For files of rows. It also refuses while the disk is failing. */
+  public DiskClaim claim(Use use) {
+    return bytes -> reserve(use, bytes);
+  }
+
+  private void reserve(Use use, long bytes) {
     update(() -> room.noteWritten(bytes));
     boolean allowed = room.allows(use);
     if (!allowed && use == Use.COPY) {
@@ -168,7 +172,7 @@ public final class DiskHealth {
         failedProbes = 0;
         LOG.info("The disk works again");
       } catch (UncheckedIOException failure) {
-        failedProbes = full || Shelf.isLackOfSpace(failure) ? 0 : failedProbes + 1;
+        failedProbes = full || ExtentFiles.isLackOfSpace(failure) ? 0 : failedProbes + 1;
         failed(failure);
       }
     }
@@ -199,9 +203,9 @@ public final class DiskHealth {
     if (proposing || self == null || self.phase() == Member.Phase.RETIRED) {
       return;
     }
-    if (self.diskBroken() != broken && ClusterLevel.current() > ClusterLevel.FIRST) {
+    if (self.diskBroken() != broken) {
       propose(new MemberCommand.SetDiskBroken(self.id(), broken));
-    } else if (self.lack() != lack && ClusterLevel.current() > ClusterLevel.FIRST) {
+    } else if (self.lack() != lack) {
       propose(new MemberCommand.SetLack(self.id(), lack));
     } else if (self.writable() != writable) {
       propose(new MemberCommand.SetWritable(self.id(), writable));

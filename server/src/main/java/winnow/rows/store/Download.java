@@ -21,7 +21,7 @@ import winnow.cluster.ledger.Ledger;
 final class Download {
   private static final long TIMEOUT_MILLIS = 5_000;
 
-  /** The rate falls to one part in this many while feeds wait at either end. */
+  /** The rate falls to one part in this many while feeds wait at either end, or for slow rounds. */
   private static final int YIELDING_FACTOR = 8;
 
   /**
@@ -40,7 +40,7 @@ final class Download {
   private final Host host;
   private final Ledger ledger;
   private final Loop loop;
-  private final Shelf shelf;
+  private final ExtentFiles extentFiles;
   private final LogOrigins origins;
   private final DiskHealth health;
   private final Order order;
@@ -59,14 +59,14 @@ final class Download {
       Host host,
       Ledger ledger,
       Loop loop,
-      Shelf shelf,
+      ExtentFiles extentFiles,
       LogOrigins origins,
       DiskHealth health,
       Order order) {
     this.host = host;
     this.ledger = ledger;
     this.loop = loop;
-    this.shelf = shelf;
+    this.extentFiles = extentFiles;
     this.origins = origins;
     this.health = health;
     this.order = order;
@@ -95,8 +95,9 @@ final class Download {
     }
     segmentBytes = chunk.end();
     long length = chunk.parts().stream().mapToLong(part -> part.length).sum();
-    Draft target = store(chunk.parts(), length);
-    long charged = chunk.busy() || health.delaysFeeds() ? YIELDING_FACTOR * length : length;
+    Draft target = store(chunk.parts());
+    boolean yields = chunk.busy() || health.delaysFeeds() || host.patience().strainMillis() > 0;
+    long charged = yields ? YIELDING_FACTOR * length : length;
     long pause = order.throttle.pauseAfter(charged, askedAtMillis, host.nowMillis());
     if (position < chunk.end()) {
       loop.after(pause, this::pull);
@@ -108,7 +109,7 @@ final class Download {
       return;
     }
     long stubEnd = order.file.segment() ? SharedFile.verifySegment(target.reopen(), order.file) : 0;
-    if (shelf.isFreed(order.file, stubEnd)) {
+    if (extentFiles.isFreed(order.file, stubEnd)) {
       install(target, stubEnd, pause);
     } else {
       // The source may know of an expiry before this node does.
@@ -121,11 +122,11 @@ final class Download {
   }
 
   private void install(Draft whole, long stubEnd, long pauseMillis) {
-    shelf.requireFreed(order.file, stubEnd);
+    extentFiles.requireFreed(order.file, stubEnd);
     if (!order.file.segment()) {
       origins.note(order.file.extent());
     }
-    shelf.install(whole, order.file);
+    extentFiles.install(whole, order.file);
     discard();
     loop.after(pauseMillis, () -> done.complete(true));
   }
@@ -137,14 +138,18 @@ final class Download {
       health.failed(failure);
       fail(WinnowException.of(failure));
     } catch (WinnowException failure) {
-      tryNextSource(failure);
+      // No other source helps a disk that has refused a write, perhaps in the middle of a block.
+      if (failure.state().equals(SqlState.IO_ERROR)) {
+        fail(failure);
+      } else {
+        tryNextSource(failure);
+      }
     }
   }
 
-  private Draft store(List<byte[]> parts, long length) {
-    health.reserve(order.use, length);
+  private Draft store(List<byte[]> parts) {
     if (draft == null) {
-      draft = shelf.draft();
+      draft = extentFiles.draft(health.claim(order.use));
       log = order.file.segment() ? null : ExtentLog.create(order.file.extent(), draft);
     }
     if (log == null) {
@@ -182,8 +187,8 @@ final class Download {
       fail(new WinnowException(SqlState.DATA_CORRUPTED, "no holder has " + order.file.path()));
     } else {
       try {
-        shelf.install(best.draft, order.file);
-        shelf.markDamaged(order.file, "no holder had a sound copy");
+        extentFiles.install(best.draft, order.file);
+        extentFiles.markDamaged(order.file, "no holder had a sound copy");
         discardBest();
         done.complete(true);
       } catch (UncheckedIOException failure) {

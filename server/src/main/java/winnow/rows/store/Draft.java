@@ -3,25 +3,23 @@ package winnow.rows.store;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.function.LongConsumer;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 
 /**
- * A file in the making, for one thread. Closing it discards it, unless {@link Shelf#install} has
- * taken it.
+ * A file in the making, for one thread. Closing it discards it, unless {@link ExtentFiles#install}
+ * has taken it.
  */
 public final class Draft extends ForwardingFile {
   static final String FOLDER = "drafts";
 
   private final Disk disk;
   private final String path;
-  private final LongConsumer beforeWrite;
 
-  Draft(Disk disk, long number, LongConsumer beforeWrite) {
-    super(disk.create(pathOf(number)));
-    this.beforeWrite = beforeWrite;
+  Draft(Disk disk, long number, DiskClaim claim) {
+    super(disk.create(pathOf(number), claim));
     this.disk = disk;
     this.path = pathOf(number);
   }
@@ -40,9 +38,8 @@ public final class Draft extends ForwardingFile {
   }
 
   @Override
-  public void write(long position, ByteBuffer from) {
-    beforeWrite.accept(from.remaining());
-    super.write(position, from);
+  public void writeLazily(long position, ByteBuffer from) {
+    file.writeLazily(position, from);
   }
 
   @Override

@@ -3,6 +3,10 @@ package winnow.rows.store;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
@@ -11,12 +15,12 @@ import winnow.base.host.Setting;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.Holding;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Storage;
 import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
 
@@ -44,27 +48,28 @@ public final class LocalStore implements Store {
   private static final long TRIM_MILLIS = 1_000;
 
   private final Ledger ledger;
-  private final Shelf shelf;
+  private final ExtentFiles extentFiles;
   private final DiskHealth health;
   private final Transfers transfers;
+  private volatile @Nullable ColdCache cold;
 
   private LocalStore(Host host, Ledger ledger) {
     this.ledger = ledger;
     LogOrigins origins = LogOrigins.sift(host.disk(), ledger);
     int maxOpen = host.settings().getInt(Setting.STORE_OPEN_SEGMENTS);
-    this.shelf =
-        new Shelf(
+    this.extentFiles =
+        new ExtentFiles(
             host.disk(),
             new OpenSegments(maxOpen, HeapShare.OPEN_SEGMENTS.of(host)),
-            table -> freed(ledger.state().catalog(), table));
+            table -> stubsUntil(ledger.state(), table));
     if (host.settings().getLong(Setting.LEDGER_ACCEPT_DAMAGE) != 0) {
-      shelf.findStubsOfLiveRows();
+      extentFiles.findStubsOfLiveRows();
     }
     this.health = DiskHealth.start(host, ledger);
-    this.transfers = Transfers.start(host, ledger, shelf, origins, health);
-    Appender.start(host, shelf, origins, health);
+    this.transfers = Transfers.start(host, ledger, extentFiles, origins, health);
+    Appender.start(host, extentFiles, origins, health);
     Loop loop = host.loop("unmap");
-    loop.every(TRIM_MILLIS, shelf::closeIdleSegments);
+    loop.every(TRIM_MILLIS, extentFiles::closeIdleSegments);
     host.network()
         .serve(
             KeepCompared.class, loop, (_, more) -> CompletableFuture.completedFuture(keep(more)));
@@ -74,12 +79,26 @@ public final class LocalStore implements Store {
     return new LocalStore(host, ledger);
   }
 
-  private static long freed(Catalog catalog, long table) {
-    return catalog.table(table) == null ? Long.MAX_VALUE : catalog.floorOf(table).freed();
+  private static long stubsUntil(LedgerState state, long table) {
+    return state.catalog().table(table) == null ? Long.MAX_VALUE : Storage.stubsIn(state, table);
   }
 
-  public Shelf shelf() {
-    return shelf;
+  /** Until this is called, it has only the stubs of cold rows. */
+  public void readColdRowsFrom(Host host, Buckets buckets) {
+    cold = new ColdCache(host, ledger, buckets, extentFiles, health);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> withColdRows(
+      Function<Store, CompletableFuture<T>> attempt, Predicate<T> isOfUse, Executor again) {
+    ColdCache cache = cold;
+    return cache == null || ledger.state().storage() == null
+        ? attempt.apply(this)
+        : new ColdRead<>(this, cache, attempt, isOfUse, again).start();
+  }
+
+  public ExtentFiles extentFiles() {
+    return extentFiles;
   }
 
   public DiskHealth health() {
@@ -97,7 +116,7 @@ public final class LocalStore implements Store {
       return openSegment(state, table, extent);
     }
     FileId log = FileId.log(table, extent);
-    SharedFile.Lease lease = shelf.tryLease(log);
+    SharedFile.Lease lease = extentFiles.tryLease(log);
     if (lease != null) {
       if (lease.rows().rows() >= unfrozen.rows()) {
         return new Opened(
@@ -106,7 +125,7 @@ public final class LocalStore implements Store {
             unfrozen.seqs(),
             unfrozen.losers(),
             log,
-            shelf.compared());
+            extentFiles.compared());
       }
       lease.close();
     }
@@ -115,7 +134,8 @@ public final class LocalStore implements Store {
         newest.extents().unfrozen().containsKey(extent) ? transfers.stubbed().tryLease(log) : null;
     if (stub != null) {
       Rows keys = StubbedLogs.asLog(stub.rows());
-      return new Opened(stub, keys, unfrozen.seqs(), unfrozen.losers(), log, shelf.compared());
+      return new Opened(
+          stub, keys, unfrozen.seqs(), unfrozen.losers(), log, extentFiles.compared());
     }
     return openSegment(newest, table, extent);
   }
@@ -123,20 +143,21 @@ public final class LocalStore implements Store {
   @Override
   public void reportDamage(long table, long extent) {
     Holding holding = Holding.find(ledger.state(), table, extent);
-    FileId file = holding != null ? FileId.of(holding) : shelf.archived(table, extent);
+    FileId file = holding != null ? FileId.of(holding) : extentFiles.archived(table, extent);
     if (file != null) {
-      shelf.markDamaged(file, "a read failed");
+      extentFiles.markDamaged(file, "a read failed");
     }
   }
 
   /** Opens a segment, whether or not the ledger has it yet. */
   public Copy open(FileId file) {
-    SharedFile.Lease lease = shelf.tryLease(file);
+    SharedFile.Lease lease = extentFiles.tryLease(file);
     if (lease == null) {
       throw lacks(file.extent());
     }
     Segment segment = (Segment) lease.rows();
-    return new Opened(lease, segment, segment.seqs(), segment.losers(), file, shelf.compared());
+    return new Opened(
+        lease, segment, segment.seqs(), segment.losers(), file, extentFiles.compared());
   }
 
   private boolean keep(KeepCompared more) {
@@ -156,7 +177,7 @@ public final class LocalStore implements Store {
       return open(FileId.segment(table, extent, frozen.checksum()));
     }
     FileId archived =
-        state.extents().mayHaveArchived(table, extent) ? shelf.archived(table, extent) : null;
+        state.extents().mayHaveArchived(table, extent) ? extentFiles.archived(table, extent) : null;
     if (archived == null) {
       throw lacks(extent);
     }

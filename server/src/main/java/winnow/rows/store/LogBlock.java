@@ -108,6 +108,26 @@ public record LogBlock(byte[] bytes, int at) {
     return new Batch(rows(), columns);
   }
 
+  /** Some columns of a block that has its place. Each is copied, and then checked. */
+  public Batch read(long extent, int[] wanted) {
+    if (!hasSoundHeader(extent, bytes.length)) {
+      throw damaged(extent);
+    }
+    List<Column> columns = new ArrayList<>(wanted.length);
+    DenseColumn decoder = new DenseColumn();
+    for (int column : wanted) {
+      int end = at + columnEnd(column) + DenseColumn.SLACK_BYTES;
+      byte[] source = Arrays.copyOfRange(bytes, at + columnStart(column), end);
+      if (!isSoundColumn(column, source, 0)) {
+        throw damaged(extent);
+      }
+      ColumnSink sink = new ColumnSink(rows());
+      decoder.add(sink, source, 0, rows(), 0, rows());
+      columns.add(sink.build());
+    }
+    return new Batch(rows(), columns);
+  }
+
   int size() {
     return getInt(bytes, at + SIZE);
   }

@@ -35,6 +35,10 @@ final class LogOrigins {
   private final NavigableMap<Long, Long> leaderships = new TreeMap<>();
 
   private boolean saved;
+  private long lastExtent = -1;
+
+  /** Whether the next file may say otherwise than the last of some log that has been here. */
+  private boolean recasts = true;
 
   private LogOrigins(Disk disk, Ledger ledger) {
     this.disk = disk;
@@ -76,9 +80,12 @@ final class LogOrigins {
       List<Bookmark> all = new ArrayList<>();
       leaderships.forEach((extent, leadership) -> all.add(new Bookmark(leadership, extent)));
       // A log that was deleted must not come back once the file no longer gives it away.
-      disk.syncFolder(FileId.LOGS);
+      if (recasts) {
+        disk.syncFolder(FileId.LOGS);
+      }
       disk.replace(FILE, FORMAT.seal(new Stored(all)));
       saved = true;
+      recasts = false;
     }
   }
 
@@ -94,7 +101,9 @@ final class LogOrigins {
     if (!has(opening)) {
       leaderships.put(opening.index(), opening.leadership());
       saved = false;
+      recasts |= opening.index() <= lastExtent;
     }
+    lastExtent = Math.max(lastExtent, opening.index());
   }
 
   private boolean has(Bookmark opening) {

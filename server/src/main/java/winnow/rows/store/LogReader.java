@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.DiskFile;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnSink;
@@ -25,6 +26,16 @@ public final class LogReader implements Rows {
   private LogReader(ExtentLog log, @Nullable List<ColumnSink> reused) {
     this.log = log;
     this.reused = reused;
+  }
+
+  /** A log of no extent, made of these blocks in an empty file. It is not synced. */
+  public static LogReader over(List<byte[]> blocks, DiskFile file) {
+    ExtentLog log = ExtentLog.create(0, file);
+    for (byte[] block : blocks) {
+      new LogBlock(block, 0).place(0, log.rows());
+      log.append(List.of(block));
+    }
+    return new LogReader(log);
   }
 
   /** The log for one thread, which uses the columns of a read only until its next. */

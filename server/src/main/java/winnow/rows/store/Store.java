@@ -1,6 +1,12 @@
 package winnow.rows.store;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.rows.segment.ColdBytes;
 
 /** The extents that this node holds. Safe from any thread; calls may block on the disk. */
 public interface Store {
@@ -15,4 +21,21 @@ public interface Store {
 
   /** Says that reading this copy raised DATA_CORRUPTED, so that it is repaired. */
   void reportDamage(long table, long extent);
+
+  /**
+   * Runs a read on a store whose copies also have their cold rows. Those raise {@link
+   * ColdBytes#NOT_FETCHED} until their bytes have come. Then the read runs again, unless it has
+   * given a result that is of some use.
+   *
+   * @param again runs each later attempt
+   */
+  default <T> CompletableFuture<T> withColdRows(
+      Function<Store, CompletableFuture<T>> attempt, Predicate<T> isOfUse, Executor again) {
+    return attempt.apply(this);
+  }
+
+  /** Whether a holder has refused a read since the bucket does not serve it. */
+  static boolean isBucketOutOfReach(WinnowException failure) {
+    return failure.getMessage().startsWith(ColdRead.OUT_OF_REACH);
+  }
 }

@@ -22,12 +22,12 @@ import winnow.rows.segment.SegmentWriter;
  * rows can be expired again. Reading any other column fails.
  */
 final class StubbedLogs {
-  private final Shelf shelf;
+  private final ExtentFiles extentFiles;
   private final DiskHealth health;
   private final Map<FileId, FileId> stubByLog = new ConcurrentHashMap<>();
 
-  StubbedLogs(Shelf shelf, DiskHealth health) {
-    this.shelf = shelf;
+  StubbedLogs(ExtentFiles extentFiles, DiskHealth health) {
+    this.extentFiles = extentFiles;
     this.health = health;
   }
 
@@ -38,7 +38,7 @@ final class StubbedLogs {
 
   SharedFile.@Nullable Lease tryLease(FileId log) {
     FileId stub = stubByLog.get(log);
-    return stub == null ? null : shelf.tryLease(stub);
+    return stub == null ? null : extentFiles.tryLease(stub);
   }
 
   /** A durable stub with just the rows and losers that the ledger knows, if the log has any. */
@@ -47,7 +47,7 @@ final class StubbedLogs {
     if (stub == null) {
       return null;
     }
-    try (SharedFile.Lease lease = shelf.lease(stub)) {
+    try (SharedFile.Lease lease = extentFiles.lease(stub)) {
       Segment old = (Segment) lease.rows();
       return old.rows() == extent.rows() && old.losers().equals(extent.losers())
           ? stub
@@ -77,13 +77,13 @@ final class StubbedLogs {
       }
       FileId id = FileId.segment(extent.table(), extent.id(), checksum);
       SharedFile.verifySegment(stub.reopen(), id);
-      shelf.install(stub, id);
+      extentFiles.install(stub, id);
       return id;
     }
   }
 
   private Draft draft() {
-    return shelf.draft(bytes -> health.reserve(Use.EXPIRY, bytes));
+    return extentFiles.draft(health.claim(Use.EXPIRY));
   }
 
   /** Hides that the rows are a segment's, whose length and losers need not be the ledger's. */

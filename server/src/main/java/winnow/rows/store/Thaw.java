@@ -13,15 +13,15 @@ import winnow.rows.segment.Segment;
  * Makes a log from a segment of its extent. A ledger that has lost the entry which froze an extent
  * expects logs that were deleted, and may know fewer rows and losers than the segment has.
  */
-record Thaw(Shelf shelf, LogOrigins origins, DiskHealth health, StubbedLogs stubbed) {
+record Thaw(ExtentFiles extentFiles, LogOrigins origins, DiskHealth health, StubbedLogs stubbed) {
   /**
    * Returns false if no whole segment here begins with the log's rows. A stub that does is noted.
    *
    * @param seqs the ledger's numbers of those
    */
   boolean remake(FileId log, SeqMap seqs) {
-    for (FileId file : shelf.segmentsOf(log.table(), log.extent())) {
-      try (SharedFile.Lease lease = shelf.lease(file)) {
+    for (FileId file : extentFiles.segmentsOf(log.table(), log.extent())) {
+      try (SharedFile.Lease lease = extentFiles.lease(file)) {
         Segment segment = (Segment) lease.rows();
         if (!beginsWith(segment.seqs(), seqs)) {
           continue;
@@ -47,13 +47,12 @@ record Thaw(Shelf shelf, LogOrigins origins, DiskHealth health, StubbedLogs stub
 
   private void write(Segment segment, int rows, FileId id) {
     int[] columns = IntStream.range(0, segment.columnCount()).toArray();
-    try (Draft draft = shelf.draft()) {
+    try (Draft draft = extentFiles.draft(health.claim(Use.ROWS))) {
       ExtentLog log = ExtentLog.create(id.extent(), draft);
       // A row may have megabytes, so a step takes only as many as the last have shown to fit.
       for (int step = 1; log.rows() < rows; ) {
         Batch batch = segment.read(columns, log.rows(), Math.min(rows, log.rows() + step));
         for (byte[] block : LogBlock.encode(batch)) {
-          health.reserve(Use.ROWS, block.length);
           new LogBlock(block, 0).place(id.extent(), log.rows());
           log.append(List.of(block));
         }
@@ -61,7 +60,7 @@ record Thaw(Shelf shelf, LogOrigins origins, DiskHealth health, StubbedLogs stub
         step = Math.clamp(fitting, 1, Math.min(2 * step, LogBlock.MAX_ROWS));
       }
       origins.note(id.extent());
-      shelf.install(draft, id);
+      extentFiles.install(draft, id);
     } catch (UncheckedIOException failure) {
       health.failed(failure);
       throw failure;

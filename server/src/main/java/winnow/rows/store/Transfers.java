@@ -56,24 +56,25 @@ public final class Transfers {
   private final Host host;
   private final Ledger ledger;
   private final List<Loop> loops;
-  private final Shelf shelf;
+  private final ExtentFiles extentFiles;
   private final LogOrigins origins;
   private final DiskHealth health;
   private final StubbedLogs stubbed;
 
-  private Transfers(Host host, Ledger ledger, Shelf shelf, LogOrigins origins, DiskHealth health) {
+  private Transfers(
+      Host host, Ledger ledger, ExtentFiles extentFiles, LogOrigins origins, DiskHealth health) {
     this.host = host;
     this.ledger = ledger;
     this.loops = IntStream.range(0, LOOPS).mapToObj(i -> host.loop("transfer-" + i)).toList();
-    this.shelf = shelf;
+    this.extentFiles = extentFiles;
     this.origins = origins;
     this.health = health;
-    this.stubbed = new StubbedLogs(shelf, health);
+    this.stubbed = new StubbedLogs(extentFiles, health);
   }
 
   static Transfers start(
-      Host host, Ledger ledger, Shelf shelf, LogOrigins origins, DiskHealth health) {
-    Transfers transfers = new Transfers(host, ledger, shelf, origins, health);
+      Host host, Ledger ledger, ExtentFiles extentFiles, LogOrigins origins, DiskHealth health) {
+    Transfers transfers = new Transfers(host, ledger, extentFiles, origins, health);
     host.network()
         .serve(
             Pull.class,
@@ -108,18 +109,20 @@ public final class Transfers {
   }
 
   private Use useOf(FileId file) {
-    return shelf.has(file) ? Use.REWRITE : Use.COPY;
+    return extentFiles.has(file) ? Use.REWRITE : Use.COPY;
   }
 
   private CompletableFuture<Boolean> start(Download.Order order) {
-    return new Download(host, ledger, loopOf(order.file()), shelf, origins, health, order).start();
+    return new Download(host, ledger, loopOf(order.file()), extentFiles, origins, health, order)
+        .start();
   }
 
   /**
    * Makes a log again, if a segment here has its rows, and says whether one had. See {@link Thaw}.
    */
   public CompletableFuture<Boolean> thaw(FileId log, SeqMap seqs) {
-    return loopOf(log).submit(() -> new Thaw(shelf, origins, health, stubbed).remake(log, seqs));
+    return loopOf(log)
+        .submit(() -> new Thaw(extentFiles, origins, health, stubbed).remake(log, seqs));
   }
 
   /** The stub by which a finished extent can be frozen, if {@link #thaw} found only a stub. */
@@ -140,10 +143,10 @@ public final class Transfers {
   private List<byte[]> blocksFor(Pull pull) {
     int from = (int) pull.from();
     int to = (int) pull.to();
-    try (SharedFile.Lease lease = shelf.lease(pull.file())) {
+    try (SharedFile.Lease lease = extentFiles.lease(pull.file())) {
       return lease.log().blocks(from, to, CHUNK_BYTES);
     } catch (WinnowException failure) {
-      if (!failure.state().equals(SqlState.DATA_CORRUPTED) || !shelf.has(pull.file())) {
+      if (!failure.state().equals(SqlState.DATA_CORRUPTED) || !extentFiles.has(pull.file())) {
         throw failure;
       }
     }
@@ -158,7 +161,7 @@ public final class Transfers {
       return new Chunk(blocksFor(pull), pull.to(), health.delaysFeeds());
     }
     if (!host.disk().exists(pull.file().path())) {
-      throw Shelf.lacks(pull.file());
+      throw ExtentFiles.lacks(pull.file());
     }
     try (DiskFile file = host.disk().open(pull.file().path())) {
       long size = file.size();

@@ -10,9 +10,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import winnow.tools.files.Backup;
-import winnow.tools.files.BackupCrew;
-import winnow.tools.files.Progress;
+import winnow.tools.backup.Backup;
+import winnow.tools.backup.BackupCrew;
+import winnow.tools.client.Progress;
 
 /** {@code winnow backup}. */
 @Command(

@@ -5,7 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import winnow.tools.files.BackupCrew;
+import winnow.tools.backup.BackupCrew;
 
 /** The options of a command that works through all of a cluster's nodes at once. */
 final class CrewOptions {

@@ -18,7 +18,7 @@ import winnow.base.net.Credentials;
 import winnow.base.net.NettyNetwork;
 import winnow.base.net.Secrets;
 import winnow.base.row.WinnowException;
-import winnow.cluster.raft.Absentees;
+import winnow.cluster.raft.restart.Absentees;
 import winnow.node.NodeConfig;
 
 /** {@code winnow give-up}. A waiting node serves no SQL, so this speaks to it as a node would. */

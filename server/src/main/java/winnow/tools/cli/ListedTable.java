@@ -6,7 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import winnow.base.row.SqlState;
-import winnow.tools.files.Client;
+import winnow.tools.client.Client;
 
 /** What the {@code sys} tables say of one table today, under whatever name it has got. */
 record ListedTable(long id) {

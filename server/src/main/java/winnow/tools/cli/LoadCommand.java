@@ -10,10 +10,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import winnow.tools.files.Client;
-import winnow.tools.files.Loader;
-import winnow.tools.files.Progress;
-import winnow.tools.files.Reading;
+import winnow.tools.client.Client;
+import winnow.tools.client.Progress;
+import winnow.tools.files.FileOptions;
+import winnow.tools.load.Loader;
 
 /** {@code winnow load}. */
 @Command(
@@ -33,7 +33,7 @@ import winnow.tools.files.Reading;
 final class LoadCommand implements Callable<Integer> {
   @Spec CommandSpec spec = CommandSpec.create();
   @Mixin Endpoint endpoint = new Endpoint();
-  @Mixin Reading reading = new Reading();
+  @Mixin FileOptions reading = new FileOptions();
 
   @Parameters(index = "0", paramLabel = "TABLE")
   String table = "";

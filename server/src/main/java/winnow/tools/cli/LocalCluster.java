@@ -29,7 +29,7 @@ import winnow.base.host.Presence;
 import winnow.base.net.NettyNetwork;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.raft.Absentees;
+import winnow.cluster.raft.restart.Absentees;
 import winnow.node.LocalNames;
 import winnow.node.NodeConfig;
 
@@ -157,7 +157,7 @@ final class LocalCluster {
       }
       int serving = -1;
       for (int i = 0; i < nodes(); i++) {
-        if (awaitServing(i, launched.get(i), UP_PATIENCE)) {
+        if (awaitServing(i, launched, UP_PATIENCE)) {
           serving = i;
           saved.setProperty("founded", "true");
           save();
@@ -192,7 +192,8 @@ final class LocalCluster {
     Process process = node(position).process().isEmpty() ? launch(position, false, null) : null;
     if (2 * running() > nodes()) {
       Absentees awaited = awaitServingOrAbsentees(position, process);
-      if (awaitServing(position, process, Duration.ZERO)) {
+      Map<Integer, Process> launched = process == null ? Map.of() : Map.of(position, process);
+      if (awaitServing(position, launched, Duration.ZERO)) {
         return name + (added ? " was added, and" : "") + " serves at " + url(position);
       } else if (process != null && !process.isAlive()) {
         return name + " has been retired. Empty its folder to join as a new member.";
@@ -214,7 +215,7 @@ final class LocalCluster {
       launched.put(position, launch(position, false, null));
     }
     for (int position : positions) {
-      if (!awaitServing(position, launched.get(position), UP_PATIENCE)) {
+      if (!awaitServing(position, launched, UP_PATIENCE)) {
         throw node(position).failure("does not serve");
       }
     }
@@ -296,14 +297,29 @@ final class LocalCluster {
     return node(position).launch(NodeJvm.command(memory, share), options);
   }
 
-  /** False at the timeout, or when the node ended because it was drained. */
-  private boolean awaitServing(int position, @Nullable Process process, Duration patience)
+  /**
+   * False at the timeout, or when the node ended because it was drained. Fails as soon as any of
+   * those that were launched has, since this one may be waiting for it.
+   */
+  private boolean awaitServing(int position, Map<Integer, Process> launched, Duration patience)
       throws IOException {
-    poll(() -> listens(position) || (process != null && !process.isAlive()), patience);
-    if (process != null && !process.isAlive() && process.exitValue() != 0) {
-      throw node(position).failure("stopped");
+    Process own = launched.get(position);
+    poll(
+        () ->
+            listens(position)
+                || (own != null && !own.isAlive())
+                || launched.values().stream().anyMatch(LocalCluster::hasFailed),
+        patience);
+    for (Map.Entry<Integer, Process> one : launched.entrySet()) {
+      if (hasFailed(one.getValue())) {
+        throw node(one.getKey()).failure("stopped");
+      }
     }
     return listens(position);
+  }
+
+  private static boolean hasFailed(Process process) {
+    return !process.isAlive() && process.exitValue() != 0;
   }
 
   boolean listens(int position) {

@@ -28,6 +28,22 @@ public final class NodeJvm {
   private static final double YOUNG_SHARE = 0.2;
   private static final double DIRECT_SHARE = 0.17;
 
+  /**
+   * Code that is being profiled for the optimising compiler is about half as fast as the quick
+   * compiler's own, and a cold node has thousands of such methods for a minute. With these, a
+   * method is profiled only when the optimising compiler is idle, and asks about that only every
+   * 65,536 calls. So the hottest go first. journal/cold-reports.md has the trials.
+   */
+  private static final List<String> HOTTEST_FIRST =
+      List.of(
+          "-XX:Tier3DelayOn=0",
+          "-XX:Tier3DelayOff=0",
+          "-XX:Tier2InvokeNotifyFreqLog=16",
+          "-XX:Tier2BackedgeNotifyFreqLog=18",
+          // These are only tried now and then until they are optimised, so they never get hot.
+          "-XX:CompileCommand=quiet",
+          "-XX:CompileCommand=CompileThresholdScaling,winnow.rows.segment.WideUnpacking::*,0.05");
+
   private NodeJvm() {}
 
   /**
@@ -83,6 +99,7 @@ public final class NodeJvm {
               "-XX:FreqInlineSize=100",
               "-XX:InlineSmallCode=1000",
               "-XX:TrimNativeHeapInterval=5000"));
+      words.addAll(HOTTEST_FIRST);
     }
     words.addAll(
         List.of(

@@ -20,7 +20,10 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.node.LocalNames;
 
-/** Restarts the running nodes of a local cluster, as docs/upgrading.md has an operator do it. */
+/**
+ * Restarts the running nodes of a local cluster, as docs/operating/upgrading.md has an operator do
+ * it.
+ */
 final class RollingRestart {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final Duration PAUSE = Duration.ofMillis(200);

@@ -76,6 +76,7 @@ final class StatusCommand implements Callable<Integer> {
             c.getBoolean("settled") ? "in place" : "not in place");
         out.printf("Alarms     %s%n", orElse(c.getString("alarms"), "none"));
       }
+      printStorage(out, statement);
       print(
           out,
           statement,
@@ -94,6 +95,32 @@ final class StatusCommand implements Callable<Integer> {
     }
     out.flush();
     return 0;
+  }
+
+  private static void printStorage(PrintWriter out, Statement statement) throws SQLException {
+    try (ResultSet storage = statement.executeQuery("SELECT * FROM sys.storage")) {
+      while (storage.next()) {
+        long seconds = storage.getLong("checkpoint_age_ms") / 1000;
+        String last =
+            storage.getLong("checkpoint") == 0
+                ? "no checkpoint after %,d s".formatted(seconds)
+                : "checkpoint %s at watermark %,d is %,d s old"
+                    .formatted(
+                        storage.getLong("checkpoint"),
+                        storage.getLong("checkpoint_watermark"),
+                        seconds);
+        String problem = storage.getString("problem");
+        out.printf(
+            "Storage    %s: %s%s%n",
+            storage.getString("url"), last, problem.isEmpty() ? "" : "; " + problem);
+      }
+    } catch (SQLException refusal) {
+      // A node of 0.7.0 has no such table, and not every role may read it.
+      if (!SqlState.UNDEFINED_TABLE.code().equals(refusal.getSQLState())
+          && !SqlState.INSUFFICIENT_PRIVILEGE.code().equals(refusal.getSQLState())) {
+        throw refusal;
+      }
+    }
   }
 
   private static void printTables(PrintWriter out, Statement statement) throws SQLException {

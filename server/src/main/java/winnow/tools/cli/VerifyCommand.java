@@ -26,10 +26,10 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.query.exec.function.KeyShares;
+import winnow.tools.backup.BackupCrew;
 import winnow.tools.cli.VerifyPlan.Subject;
 import winnow.tools.cli.VerifySlice.Finding;
-import winnow.tools.files.BackupCrew;
-import winnow.tools.files.Progress;
+import winnow.tools.client.Progress;
 
 /** {@code winnow verify}. */
 @Command(

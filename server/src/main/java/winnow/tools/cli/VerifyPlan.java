@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
-import winnow.base.wire.ClusterLevel;
 import winnow.query.exec.function.KeyShares;
 
 /**
@@ -143,13 +142,10 @@ record VerifyPlan(long cluster, int from, int to, List<VerifyPlan.Subject> table
     return new VerifyPlan(cluster, from, to, current);
   }
 
-  /** An audit allows for keys that are forgotten meanwhile, which the first level never refuses. */
+  /** An audit allows for keys that are forgotten meanwhile. */
   static void readAt(Statement statement, long watermark) throws SQLException {
     statement.execute("SET winnow.as_of = " + watermark);
-    ResultSet level = statement.executeQuery("SELECT level FROM sys.coverage");
-    if (level.next() && level.getInt(1) > ClusterLevel.FIRST) {
-      statement.execute("SET winnow.check_positions = off");
-    }
+    statement.execute("SET winnow.check_positions = off");
   }
 
   boolean isWhole() {

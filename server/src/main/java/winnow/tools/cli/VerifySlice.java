@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import winnow.base.value.Identifiers;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.query.exec.function.KeyShares;
 
 /**
@@ -59,7 +59,7 @@ record VerifySlice(String table, List<String> key, int from, int to) {
           return audit(statement, "keys." + name, "public." + name, floor)
               .plus(new Finding(0, 0, 0, 0, LatestAudit.faults(statement, this, listed, floor)));
         } catch (SQLException failure) {
-          if (!RowFloor.EXPIRED.code().equals(failure.getSQLState())
+          if (!ExpiryBound.EXPIRED.code().equals(failure.getSQLState())
               || listed.number(open, "floor") <= floor) {
             throw failure;
           }

@@ -21,6 +21,7 @@ import winnow.door.message.AvroFields;
 import winnow.door.message.FieldNode;
 import winnow.door.message.FieldReader;
 import winnow.door.message.FieldValues;
+import winnow.tools.client.Problems;
 
 /** The records of an Avro container file, which has its schema in its header. */
 final class AvroFile implements FieldReader {
@@ -39,7 +40,7 @@ final class AvroFile implements FieldReader {
     fields = new AvroFields(blocks.getSchema(), root, LegacyCalendar.of(header, false)::recounted);
   }
 
-  static Records records(Path file, boolean temporary, Reading reading, @Nullable Table table)
+  static Records records(Path file, boolean temporary, FileOptions reading, @Nullable Table table)
       throws IOException {
     long size = Files.size(file);
     Blocks blocks;

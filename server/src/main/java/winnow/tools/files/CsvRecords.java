@@ -22,6 +22,7 @@ import winnow.base.value.ByteSink;
 import winnow.door.copy.Doubts;
 import winnow.door.message.ColumnNames;
 import winnow.rows.segment.Rows;
+import winnow.tools.client.Problems;
 
 /**
  * Delimited text, as programs write it and as spreadsheets save it. Finds the header, and passes
@@ -31,7 +32,7 @@ final class CsvRecords implements Records {
   private static final int FIRST_LINES = 30;
 
   private final TextFile file;
-  private final Reading reading;
+  private final FileOptions reading;
   private final @Nullable Table table;
   private final char delimiter;
   private final ScannedRows rows;
@@ -57,7 +58,7 @@ final class CsvRecords implements Records {
   private final ByteSink scratch = new ByteSink(0);
   private @Nullable PlainLines plain;
 
-  CsvRecords(TextFile file, Reading reading, @Nullable Table table) throws IOException {
+  CsvRecords(TextFile file, FileOptions reading, @Nullable Table table) throws IOException {
     this.file = file;
     this.reading = reading;
     this.table = table;
@@ -109,7 +110,7 @@ final class CsvRecords implements Records {
             ? List.of()
             : table.key().stream().map(column -> cellOf(table, column)).toList();
     this.byteCells =
-        table == null || reading.quoting == Reading.Quotes.BACKSLASH
+        table == null || reading.quoting == FileOptions.Quotes.BACKSLASH
             ? List.of()
             : IntStream.range(0, table.fields().size())
                 .filter(this::isBytes)
@@ -137,7 +138,7 @@ final class CsvRecords implements Records {
   }
 
   /** A file of one column has no delimiter, whatever its values hold. */
-  private boolean namesTheKey(String line, Reading reading) {
+  private boolean namesTheKey(String line, FileOptions reading) {
     List<String> key =
         table == null
             ? reading.key

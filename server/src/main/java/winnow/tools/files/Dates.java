@@ -16,6 +16,7 @@ import winnow.base.value.ValueReader;
 import winnow.base.value.ValueWriter;
 import winnow.door.copy.Doubts;
 import winnow.door.message.Epoch;
+import winnow.tools.client.Problems;
 
 /**
  * Restates dates and times in a form with one reading, and refuses those that would lose a part.
@@ -45,6 +46,9 @@ final class Dates {
 
   private static final Pattern COMPACT = Pattern.compile("((?:19|20)\\d{6})(\\d{6}(?:\\.\\d+)?)?");
 
+  /** A spreadsheet's day number has more decimals than a count since 1970 may. */
+  private static final Pattern ANY_NUMBER = Pattern.compile("-?\\d{1,19}(\\.\\d{1,19})?");
+
   private static final int DATE_LENGTH = 10;
 
   private Dates() {}
@@ -54,11 +58,11 @@ final class Dates {
   }
 
   /** Whether {@link #clean} is sure to leave it as it is. */
-  static boolean isPlain(CharSequence value, Kind kind, Reading reading) {
+  static boolean isPlain(CharSequence value, Kind kind, FileOptions reading) {
     return isPlainIso(value, kind) && (reading.round || !Times.hasNanoseconds(value));
   }
 
-  static String clean(String value, Kind kind, Reading reading) {
+  static String clean(String value, Kind kind, FileOptions reading) {
     String text = isPlainIso(value, kind) ? value : restate(value, reading);
     if (!reading.round && Times.hasNanoseconds(text)) {
       throw Problems.of(
@@ -71,8 +75,8 @@ final class Dates {
     return text;
   }
 
-  private static String restate(String value, Reading reading) {
-    if (Epoch.NUMBER.matcher(value).matches()) {
+  private static String restate(String value, FileOptions reading) {
+    if ((reading.epoch == null ? ANY_NUMBER : Epoch.NUMBER).matcher(value).matches()) {
       return sinceEpoch(value, reading);
     }
     Matcher yearLast = YEAR_LAST.matcher(value);
@@ -126,7 +130,7 @@ final class Dates {
     return true;
   }
 
-  private static String yearFirst(Matcher date, Reading reading) {
+  private static String yearFirst(Matcher date, FileOptions reading) {
     if (date.group(4).length() < 4) {
       throw Problems.of(
           "\"" + date.group() + "\" does not give its century",
@@ -137,7 +141,7 @@ final class Dates {
           "\"" + date.group() + "\": the file does not say whether days or months come first",
           "Say --date-order dmy or --date-order mdy.");
     }
-    boolean dayFirst = reading.dateOrder == Reading.DateOrder.DMY;
+    boolean dayFirst = reading.dateOrder == FileOptions.DateOrder.DMY;
     return date.group(4)
         + "-"
         + date.group(dayFirst ? 3 : 1)
@@ -146,7 +150,7 @@ final class Dates {
         + date.group(5);
   }
 
-  private static String sinceEpoch(String number, Reading reading) {
+  private static String sinceEpoch(String number, FileOptions reading) {
     Matcher compact = COMPACT.matcher(number);
     if (reading.epoch == null) {
       if (compact.matches()) {

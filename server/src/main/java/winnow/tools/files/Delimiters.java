@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import winnow.base.row.WinnowException;
 import winnow.door.copy.RowScanner;
+import winnow.tools.client.Problems;
 
 /** Tells a file's delimiter from its beginning. */
 final class Delimiters {
@@ -35,11 +36,13 @@ final class Delimiters {
 
   private static long evenness(byte[] text, char delimiter) {
     return Math.max(
-        evenness(text, delimiter, Reading.Quotes.CSV),
-        delimiter == '\t' || delimiter == '|' ? evenness(text, delimiter, Reading.Quotes.NONE) : 0);
+        evenness(text, delimiter, FileOptions.Quotes.CSV),
+        delimiter == '\t' || delimiter == '|'
+            ? evenness(text, delimiter, FileOptions.Quotes.NONE)
+            : 0);
   }
 
-  private static long evenness(byte[] text, char delimiter, Reading.Quotes quoting) {
+  private static long evenness(byte[] text, char delimiter, FileOptions.Quotes quoting) {
     List<Integer> widths = widths(text, new RowScanner(ScannedRows.options(delimiter, quoting)));
     return widths.stream()
         .filter(width -> width > 1)

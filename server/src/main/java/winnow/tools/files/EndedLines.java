@@ -2,6 +2,8 @@ package winnow.tools.files;
 
 import java.io.IOException;
 import java.io.InputStream;
+import winnow.tools.client.Problems;
+import winnow.tools.client.WatchedStream;
 
 /** Text that must end with a line end. A pipe has no other sign that its writer died. */
 final class EndedLines extends WatchedStream {
@@ -14,7 +16,7 @@ final class EndedLines extends WatchedStream {
   }
 
   @Override
-  void see(byte[] bytes, int from, int count) {
+  protected void see(byte[] bytes, int from, int count) {
     if (count > 0) {
       last = bytes[from + count - 1] & 0xff;
     } else if (count < 0 && ENDS.indexOf(last) < 0) {

@@ -30,8 +30,8 @@ final class ExportBlocks {
     }
 
     private ScannedRows scan() {
-      Reading reading = new Reading();
-      reading.quoting = Reading.Quotes.CSV;
+      FileOptions reading = new FileOptions();
+      reading.quoting = FileOptions.Quotes.CSV;
       return new ScannedRows(new ByteArrayInputStream(text), delimiter, reading);
     }
 

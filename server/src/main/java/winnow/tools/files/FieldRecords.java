@@ -29,6 +29,8 @@ import winnow.door.message.FoundFields;
 import winnow.door.message.JsonFields;
 import winnow.door.message.Mapping;
 import winnow.rows.segment.Rows;
+import winnow.tools.client.Problems;
+import winnow.tools.client.Schema;
 
 /**
  * The rows of a file whose values have names: JSON, Avro, Protobuf or FIX. Their cells are the
@@ -38,7 +40,7 @@ final class FieldRecords implements Records {
 
   private final Closeable file;
   private final DoubleSupplier progress;
-  private final Reading reading;
+  private final FileOptions reading;
   private final Mapping mapping;
   private final @Nullable Table table;
   private final FieldReader reader;
@@ -71,7 +73,7 @@ final class FieldRecords implements Records {
       Closeable file,
       DoubleSupplier progress,
       int footerRows,
-      Reading reading,
+      FileOptions reading,
       @Nullable Table table)
       throws IOException {
     this.file = file;
@@ -165,6 +167,10 @@ final class FieldRecords implements Records {
     @Nullable Type[] given = new Type[count];
     for (int slot = 0; slot < count; slot++) {
       Held held = values.held(slot);
+      if (toBeStored && table != null && !hasArrays() && !values.hasFieldFor(slot)) {
+        cells[slot] = table.fields().get(slot).defaultValue();
+        given[slot] = cells[slot] == null ? null : kind(slot).isNumber() ? Type.NUMERIC : Type.TEXT;
+      }
       if (held == Held.NOTHING || (held == Held.NESTED && table == null && isSkipped(slot))) {
         continue;
       }

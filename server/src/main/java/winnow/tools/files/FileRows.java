@@ -11,17 +11,18 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.value.ByteSink;
+import winnow.tools.client.ReadAhead;
 import winnow.tools.files.Records.Encoded;
 import winnow.tools.files.Records.Line;
 import winnow.tools.files.Records.Rows;
 
 /** One pass over a file's rows, restated for a table. */
-final class FileRows implements PieceSource {
+public final class FileRows implements PieceSource {
   private static final int FIRST_ROWS = 10_000;
   private static final int ROWS_AT_ONCE = 4096;
   private static final int MAX_CHARS_AT_ONCE = 16 << 20;
 
-  interface Source<T extends Rows> {
+  public interface Source<T extends Rows> {
     @Nullable T next() throws IOException;
   }
 
@@ -36,8 +37,8 @@ final class FileRows implements PieceSource {
   }
 
   /** Null if there are no rows. The arguments are those of a {@link RowEncoder}. */
-  static @Nullable FileRows of(
-      Records records, Table table, Reading reading, Numbers numbers, Set<String> guessed)
+  public static @Nullable FileRows of(
+      Records records, Table table, FileOptions reading, Numbers numbers, Set<String> guessed)
       throws IOException {
     List<Line> first = first(records::next);
     return first.isEmpty()
@@ -47,7 +48,7 @@ final class FileRows implements PieceSource {
   }
 
   /** The rows from which types and the decimal mark are told. */
-  static List<Line> first(Source<Line> lines) throws IOException {
+  public static List<Line> first(Source<Line> lines) throws IOException {
     return take(lines, FIRST_ROWS);
   }
 
@@ -75,7 +76,7 @@ final class FileRows implements PieceSource {
     return taken;
   }
 
-  Numbers numbers() {
+  public Numbers numbers() {
     return encoder.numbers();
   }
 

@@ -12,9 +12,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.WinnowException;
+import winnow.tools.client.Problems;
 
 /** Finds the files with rows among the files and folders that a user names. */
-final class Folders {
+public final class Folders {
   /** What Hadoop, Spark and their kin write beside the rows. A shell's {@code *} names some. */
   private static final Pattern MARKER =
       Pattern.compile(
@@ -33,7 +34,7 @@ final class Folders {
   private Folders() {}
 
   /** In the order given, and within a folder in the order of the names. */
-  static List<Input> inputs(List<Path> paths, Reading reading) throws IOException {
+  public static List<Input> inputs(List<Path> paths, FileOptions reading) throws IOException {
     List<Input> inputs = new ArrayList<>();
     ListMultimap<String, Path> namesakes = Multimaps.index(paths, Folders::name);
     for (Path named : paths) {

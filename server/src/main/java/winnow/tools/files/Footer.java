@@ -12,8 +12,9 @@ import winnow.door.copy.CopyReader;
  * Text without its last lines, which may be in any form. Blank lines at the very end do not count.
  * Those between others do, so that a user who counts them loses no row.
  */
-final class Footer extends InputStream {
-  static final String SAY = "If the file ends with a trailer, --skip-footer N leaves out N lines.";
+public final class Footer extends InputStream {
+  public static final String SAY =
+      "If the file ends with a trailer, --skip-footer N leaves out N lines.";
   private static final String BLANK = " \t\r\n,;|\u001a";
   private static final int READ_BYTES = 1 << 17;
 

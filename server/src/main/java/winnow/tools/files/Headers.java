@@ -13,10 +13,11 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ValueReader;
 import winnow.door.message.ColumnNames;
+import winnow.tools.client.Problems;
 import winnow.tools.files.Records.Line;
 
 /** Finds a file's line of column names, and matches those names with a table's. */
-final class Headers {
+public final class Headers {
   private static final String DATE = "\\d{1,4}([-./])\\d\\d?\\1\\d{1,4}";
   private static final String WORD = "\\S*[^\\s:]";
 
@@ -207,7 +208,7 @@ final class Headers {
   }
 
   /** The column with exactly this name, or else the only one spelled like it, or -1. */
-  static int column(Table table, String name) {
+  public static int column(Table table, String name) {
     return new ColumnNames(table).find(name);
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
+import winnow.tools.client.Problems;
 
 /**
  * A file of a load, which can be read more than once.
@@ -18,7 +19,7 @@ import winnow.base.row.Table;
  * @param bareFolder one above the file that names no column, but could be a value
  * @param found how the content was when the load began
  */
-record Input(
+public record Input(
     Path name,
     Path content,
     List<Partition> partitions,
@@ -40,7 +41,7 @@ record Input(
   }
 
   /** {@code table} is null if it does not exist yet. */
-  Records open(Reading reading, @Nullable Table table) throws IOException {
+  public Records open(FileOptions reading, @Nullable Table table) throws IOException {
     List<Partition> used =
         partitions.stream()
             .filter(folder -> table == null || folder.certain() || folder.column(table) >= 0)
@@ -54,12 +55,12 @@ record Input(
     }
   }
 
-  boolean isPartitionedBy(Table table, int column) {
+  public boolean isPartitionedBy(Table table, int column) {
     return partitions.stream().anyMatch(folder -> folder.column(table) == column);
   }
 
   /** What is written after the check must not be sent. */
-  void requireUnchanged() {
+  public void requireUnchanged() {
     try {
       BasicFileAttributes now = attributes(content);
       if (now.size() != found.size()

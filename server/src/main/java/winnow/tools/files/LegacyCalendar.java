@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TimeZone;
 import java.util.function.LongUnaryOperator;
 import winnow.base.row.WinnowException;
+import winnow.tools.client.Problems;
 
 /**
  * Reads the old dates of a Parquet or Avro file as its writer meant them. Hive, Spark 2, and later

@@ -25,6 +25,7 @@ import winnow.door.message.FieldValues;
 import winnow.door.message.FoundFields;
 import winnow.door.message.Mapping;
 import winnow.rows.segment.Rows;
+import winnow.tools.client.Problems;
 
 /**
  * The rows of a file with fixed columns, CSV or Parquet, under {@code --map} and {@code --where}.
@@ -40,6 +41,9 @@ final class MappedRecords extends ChangedRecords {
   /** The kind of column for each of the names whose bytes are {@linkplain #restates restated}. */
   private final Map<Integer, Kind> restated = new HashMap<>();
 
+  /** By the places among the names, the values that the map gives. Those have no cell. */
+  private final Map<Integer, String> constants = new HashMap<>();
+
   private final List<Test> tests = new ArrayList<>();
   private final List<List<String>> paths;
   private final Mapping mapping;
@@ -49,7 +53,7 @@ final class MappedRecords extends ChangedRecords {
   private boolean headerChecked;
   private long leftOut;
 
-  static Records of(Records source, Reading reading, @Nullable Table table) throws IOException {
+  static Records of(Records source, FileOptions reading, @Nullable Table table) throws IOException {
     Mapping mapping = reading.mapping();
     try {
       return mapping.isByName()
@@ -63,7 +67,7 @@ final class MappedRecords extends ChangedRecords {
   }
 
   /** With a map, a new table gets only the columns that it and the key ask for. */
-  private static Table newColumns(Records source, Reading reading) {
+  private static Table newColumns(Records source, FileOptions reading) {
     Mapping mapping = reading.mapping();
     Set<String> names = new LinkedHashSet<>(mapping.columns().keySet());
     boolean all = names.isEmpty() || !mapping.rest().isEmpty();
@@ -81,18 +85,25 @@ final class MappedRecords extends ChangedRecords {
         0, "", names.stream().map(name -> new Field(name, Type.TEXT, false)).toList(), List.of());
   }
 
-  /** The table with its mapped columns named as their fields are, by which a header is known. */
-  static @Nullable Table inFileNames(@Nullable Table table, Reading reading) {
+  /**
+   * The table with its mapped columns named as their fields are, by which a header is known. A
+   * constant is no part of its key.
+   */
+  static @Nullable Table inFileNames(@Nullable Table table, FileOptions reading) {
     if (table == null) {
       return null;
     }
     List<Field> fields = new ArrayList<>(table.fields());
+    List<Integer> key = new ArrayList<>(table.key());
     reading
         .mapping()
         .columns()
         .forEach(
             (column, path) -> {
               int at = Headers.column(table, column);
+              if (path.isComputed()) {
+                key.remove(Integer.valueOf(at));
+              }
               if (at >= 0
                   && fields.stream().noneMatch(field -> field.name().equals(path.toString()))) {
                 fields.set(
@@ -100,12 +111,15 @@ final class MappedRecords extends ChangedRecords {
                     new Field(path.toString(), fields.get(at).type(), fields.get(at).notNull()));
               }
             });
-    return new Table(table.id(), table.name(), fields, table.key());
+    return new Table(table.id(), table.name(), fields, key);
   }
 
   private MappedRecords(Records source, Mapping mapping, Table table, boolean exists) {
     super(source);
     this.mapping = mapping;
+    if (mapping.fields().contains(FieldPath.DELETED)) {
+      throw Problems.of("$deleted is for JSON, Avro and Protobuf");
+    }
     root = FieldNode.root(mapping, table);
     values = new FieldValues(root);
     paths = paths(source, mapping);
@@ -155,6 +169,14 @@ final class MappedRecords extends ChangedRecords {
             "Its fields are " + source.names() + ".");
       }
     }
+    for (FieldPath field : mapping.fields()) {
+      if (field.constant() != null) {
+        for (int slot : root.computed(field).slots()) {
+          constants.put(names.size(), field.constant());
+          names.add(table.fields().get(slot).name());
+        }
+      }
+    }
     onlyRenames = tests.isEmpty() && names.size() == paths.size();
   }
 
@@ -194,7 +216,7 @@ final class MappedRecords extends ChangedRecords {
 
   @Override
   public @Nullable Type type(int column) {
-    return source.type(cells.get(column));
+    return constants.containsKey(column) ? null : source.type(cells.get(column));
   }
 
   @Override
@@ -220,7 +242,8 @@ final class MappedRecords extends ChangedRecords {
   }
 
   private Line mapped(Line line, boolean toBeStored) {
-    Line mapped = new Line(line.line(), new String[cells.size()], new Type[cells.size()]);
+    Line mapped = new Line(line.line(), new String[names.size()], new Type[names.size()]);
+    constants.forEach((place, value) -> mapped.cells()[place] = value);
     for (int place = 0; place < cells.size(); place++) {
       int cell = cells.get(place);
       String value = line.cells()[cell];
@@ -282,6 +305,7 @@ final class MappedRecords extends ChangedRecords {
         values.putText(field, "");
       }
     }
+    values.complete();
     values.requireFields(new FoundFields.InFile(mapping));
   }
 

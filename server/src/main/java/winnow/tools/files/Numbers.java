@@ -13,14 +13,16 @@ import winnow.base.row.WinnowException;
 import winnow.door.copy.DecimalMarks;
 import winnow.door.copy.Doubts;
 import winnow.door.copy.KeyCheck;
+import winnow.tools.client.Problems;
 
 /**
  * Restates one file's numbers without separators. A file has one decimal mark: the user's, or the
  * one that some number can only be read with. 1,234 is never guessed, and nothing is rounded
  * unasked.
  */
-final class Numbers {
-  static final String SAY_WHICH = "Say --decimal-mark . or --decimal-mark , for the whole file.";
+public final class Numbers {
+  public static final String SAY_WHICH =
+      "Say --decimal-mark . or --decimal-mark , for the whole file.";
 
   private final boolean round;
   private boolean commaLikely;
@@ -37,11 +39,11 @@ final class Numbers {
    * @param mark 0 if nothing has shown it
    * @param commaLikely whether a point must then not be assumed
    */
-  record Known(char mark, boolean commaLikely) {
-    static final Known NOTHING = new Known((char) 0, false);
+  public record Known(char mark, boolean commaLikely) {
+    public static final Known NOTHING = new Known((char) 0, false);
   }
 
-  Numbers(Reading reading, Records file, Known known) {
+  public Numbers(FileOptions reading, Records file, Known known) {
     this.round = reading.round;
     this.commaLikely = known.commaLikely || file.hintsAtDecimalComma();
     this.mark = reading.decimalMark == null ? known.mark : reading.decimalMark;
@@ -59,11 +61,11 @@ final class Numbers {
     commaLikely = true;
   }
 
-  boolean hasComma() {
+  public boolean hasComma() {
     return mark == ',';
   }
 
-  @Nullable String assumed() {
+  public @Nullable String assumed() {
     return assumed;
   }
 
@@ -79,7 +81,7 @@ final class Numbers {
     return type.kind().isInteger() ? 0 : type.kind() == Kind.NUMERIC ? type.scale() : Type.ANY;
   }
 
-  static boolean isNumber(@Nullable Type given) {
+  public static boolean isNumber(@Nullable Type given) {
     return given != null && given.kind().isNumber();
   }
 
@@ -131,7 +133,7 @@ final class Numbers {
   }
 
   /** A number without its separators, or any other value as it is. */
-  static String plain(String value, char mark) {
+  public static String plain(String value, char mark) {
     if (mark != ',' && plainDecimals(value) >= 0) {
       return value;
     }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import winnow.door.doubt.Doubt;
+import winnow.tools.client.Problems;
 import winnow.tools.files.Records.Line;
 
 /** Finds the header of a joined file whose columns are not those of the first. */

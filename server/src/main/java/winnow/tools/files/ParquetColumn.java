@@ -26,6 +26,7 @@ import winnow.base.value.Texts;
 import winnow.door.message.Epoch;
 import winnow.door.message.TimeSpelling;
 import winnow.door.message.ValueText;
+import winnow.tools.client.Problems;
 
 /** A column of a Parquet file that lies in no list, and writes its values as text. */
 final class ParquetColumn {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import winnow.tools.client.Problems;
 
 /**
  * A Parquet file's bytes. If a page is longer than the footer says that its column is, the library

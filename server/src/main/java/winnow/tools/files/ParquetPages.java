@@ -19,6 +19,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.Util;
+import winnow.tools.client.Problems;
 
 /**
  * Compares the pages of a Parquet file with its footer and its index. No checksum covers a page's

@@ -27,9 +27,13 @@ import winnow.door.message.FieldNode;
 import winnow.door.message.Mapping;
 import winnow.door.message.TimeSpelling;
 import winnow.rows.segment.Rows;
+import winnow.tools.client.Problems;
 
 /** The rows of a Parquet file. A column inside a group has a name such as {@code cash.amount}. */
-final class ParquetRecords implements Records {
+public final class ParquetRecords implements Records {
+  /** The name of the schema in the files that Winnow exports. */
+  public static final String EXPORTED_SCHEMA = "winnow";
+
   /** The library announces its choice of decoders. Held, since a logger's level dies with it. */
   private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
@@ -61,8 +65,8 @@ final class ParquetRecords implements Records {
   private long row;
 
   /** The library meets a damaged footer with whatever exception its values happen to cause. */
-  static ParquetRecords open(Path file, boolean temporary, Reading reading, @Nullable Table table)
-      throws IOException {
+  static ParquetRecords open(
+      Path file, boolean temporary, FileOptions reading, @Nullable Table table) throws IOException {
     try {
       return new ParquetRecords(file, temporary, reading, table);
     } catch (WinnowException | UncheckedIOException explained) {
@@ -76,7 +80,7 @@ final class ParquetRecords implements Records {
     }
   }
 
-  private ParquetRecords(Path file, boolean temporary, Reading reading, @Nullable Table table)
+  private ParquetRecords(Path file, boolean temporary, FileOptions reading, @Nullable Table table)
       throws IOException {
     this.file = file;
     this.temporary = temporary;
@@ -125,9 +129,9 @@ final class ParquetRecords implements Records {
   /**
    * {@code --time-of-day} can state what a table does not know of its keys, but not overrule it.
    */
-  private static TimeSpelling spelling(Reading reading, @Nullable Table keyed, String column) {
+  private static TimeSpelling spelling(FileOptions reading, @Nullable Table keyed, String column) {
     TimeSpelling asked =
-        reading.timeOfDay == Reading.TimeOfDay.FULL ? TimeSpelling.FULL : TimeSpelling.SHORT;
+        reading.timeOfDay == FileOptions.TimeOfDay.FULL ? TimeSpelling.FULL : TimeSpelling.SHORT;
     TimeSpelling own = keyed == null ? asked : TimeSpelling.of(keyed);
     if (reading.timeOfDay == null || own == asked) {
       return own;
@@ -143,7 +147,7 @@ final class ParquetRecords implements Records {
 
   /** The flat ones, and those in the groups that a map looks into. */
   private List<ParquetColumn> readableColumns(
-      Reading reading, FieldNode root, @Nullable Table table) {
+      FileOptions reading, FieldNode root, @Nullable Table table) {
     LegacyCalendar calendar =
         LegacyCalendar.of(
             reader.getFileMetaData().keyValueMetadata(),
@@ -195,7 +199,7 @@ final class ParquetRecords implements Records {
 
   @Override
   public boolean hasOnlyRows() {
-    return reader.getFileSchema().getRootNode().name().equals(ParquetExport.SCHEMA_NAME);
+    return reader.getFileSchema().getRootNode().name().equals(EXPORTED_SCHEMA);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
+import winnow.tools.client.Problems;
 
 /**
  * A folder such as {@code venue=XLON}, whose name gives a column's value for all files below it.
@@ -15,7 +16,7 @@ import winnow.base.row.Table;
  * @param certain whether it lies in a folder that the user named. Any other may only happen to have
  *     such a name, so it need not be a column.
  */
-record Partition(String folder, boolean certain) {
+public record Partition(String folder, boolean certain) {
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
 
   /** Those above a file, outermost first. The user named the file, or a folder above it. */
@@ -40,11 +41,11 @@ record Partition(String folder, boolean certain) {
     return unescaped(folder.substring(0, folder.indexOf('=')));
   }
 
-  int column(Table table) {
+  public int column(Table table) {
     return Headers.column(table, name());
   }
 
-  @Nullable String value(Reading reading) {
+  @Nullable String value(FileOptions reading) {
     String written = folder.substring(folder.indexOf('=') + 1);
     if (reading.nullText == null && written.equalsIgnoreCase("null")) {
       throw Problems.of(

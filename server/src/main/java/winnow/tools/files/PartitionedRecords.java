@@ -15,19 +15,20 @@ import winnow.base.value.ValueReader;
 import winnow.base.value.ValueWriter;
 import winnow.door.message.ColumnNames;
 import winnow.door.message.FieldNode;
+import winnow.tools.client.Problems;
 
 /** A file's rows, with the values that the names of its folders give. */
 final class PartitionedRecords extends ChangedRecords {
   private record Constant(
       String folder, int cell, @Nullable String value, Type type, boolean tested) {}
 
-  private final Reading reading;
+  private final FileOptions reading;
   private final List<String> names;
   private final List<Constant> constants = new ArrayList<>();
   private @Nullable Line first;
 
   PartitionedRecords(
-      Records source, List<Partition> folders, Reading reading, @Nullable Table table)
+      Records source, List<Partition> folders, FileOptions reading, @Nullable Table table)
       throws IOException {
     super(source);
     this.reading = reading;

@@ -5,12 +5,12 @@ import java.util.regex.Pattern;
 import winnow.base.value.ByteSink;
 
 /** Some rows of a file in COPY's text form, and the line on which each begins in the file. */
-record Piece(ByteSink text, long[] lines) {
+public record Piece(ByteSink text, long[] lines) {
   private static final Pattern PLACE =
       Pattern.compile("(?s)(.*) \\(COPY .*?, line (\\d+)(, column .*)?\\)");
 
   /** COPY's errors count the lines of the piece, and the user those of the file. */
-  String inFileTerms(String message) {
+  public String inFileTerms(String message) {
     Matcher place = PLACE.matcher(message);
     if (!place.matches()) {
       return message;

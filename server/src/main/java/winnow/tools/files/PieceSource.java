@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import winnow.base.row.Field;
 
 /** A file's rows, restated for a table. */
-interface PieceSource {
+public interface PieceSource {
   /** The columns that a piece has values for, in its order. */
   List<Field> fields();
 

@@ -19,6 +19,7 @@ import winnow.door.message.FieldValues;
 import winnow.door.message.MessageFields;
 import winnow.door.message.ProtoFiles;
 import winnow.door.message.ProtobufFields;
+import winnow.tools.client.Problems;
 
 /** A file of Protobuf messages, each behind its length, as {@code writeDelimitedTo} writes them. */
 final class ProtobufFile implements FieldReader {
@@ -33,7 +34,8 @@ final class ProtobufFile implements FieldReader {
     this.fields = fields;
   }
 
-  static Records records(TextFile file, Reading reading, @Nullable Table table) throws IOException {
+  static Records records(TextFile file, FileOptions reading, @Nullable Table table)
+      throws IOException {
     Path schema = Objects.requireNonNull(reading.schema);
     byte[] bytes = Files.readAllBytes(schema);
     String text =

@@ -22,13 +22,14 @@ import java.util.stream.IntStream;
 import winnow.base.value.ByteSink;
 import winnow.door.doubt.Doubt;
 import winnow.door.doubt.Trailers;
+import winnow.tools.client.ReadAhead;
 import winnow.tools.files.Records.Line;
 
 /**
  * How delimited text says that a line which looks like a trailer is a row: all its values are in
  * quotes, although other rows' are not. An export writes such rows so, and a load believes it.
  */
-final class QuotedRows {
+public final class QuotedRows {
   private static final int PIECE_BYTES = 1 << 18;
 
   private static final int MAX_THREADS = 6;
@@ -38,7 +39,7 @@ final class QuotedRows {
   private QuotedRows() {}
 
   /** Throws for the first of these lines that is not marked as a row. */
-  static void require(List<Doubt> doubts, Records records) throws IOException {
+  public static void require(List<Doubt> doubts, Records records) throws IOException {
     Set<Long> numbers = lines(doubts);
     Map<Long, Line> doubted = new HashMap<>();
     Set<Long> withSeveralRows = new HashSet<>();
@@ -86,7 +87,8 @@ final class QuotedRows {
   }
 
   /** The rows of an export that need quotes, or a load could doubt them. The header is row 0. */
-  static Set<Long> find(InputStream export, char delimiter) throws IOException, SQLException {
+  public static Set<Long> find(InputStream export, char delimiter)
+      throws IOException, SQLException {
     List<Doubt> doubts = doubts(new ExportBlocks(export, delimiter, PIECE_BYTES));
     // Between tabs, quotes around a lone value could be text, unless the header has them too.
     return delimiter == '\t' && doubts.stream().anyMatch(doubt -> doubt.filled() < 2)
@@ -125,7 +127,7 @@ final class QuotedRows {
   }
 
   /** Copies an export, with quotes around each value of the rows that {@link #find} gave. */
-  static void mark(InputStream export, char delimiter, Set<Long> rows, OutputStream out)
+  public static void mark(InputStream export, char delimiter, Set<Long> rows, OutputStream out)
       throws IOException {
     long row = 0;
     boolean chosen = rows.contains(row);

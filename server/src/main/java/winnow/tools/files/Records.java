@@ -9,7 +9,7 @@ import winnow.door.message.FieldNode;
 import winnow.door.message.SkippedFields;
 
 /** The rows of a file, each value as text. */
-interface Records extends Closeable {
+public interface Records extends Closeable {
   /** One row as values, or several that are ready to be sent. */
   sealed interface Rows {}
 

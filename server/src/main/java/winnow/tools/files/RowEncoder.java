@@ -16,6 +16,8 @@ import winnow.base.value.Texts;
 import winnow.door.copy.DecimalMarks;
 import winnow.door.copy.Doubts;
 import winnow.door.copy.KeyCheck;
+import winnow.tools.client.Problems;
+import winnow.tools.client.Schema;
 import winnow.tools.files.Records.Line;
 
 /** Matches one file's columns with a table's, and writes its rows in COPY's text form. */
@@ -36,7 +38,7 @@ final class RowEncoder {
 
   private final List<Source> sources = new ArrayList<>();
   private final List<Integer> nameless = new ArrayList<>();
-  private final Reading reading;
+  private final FileOptions reading;
   private final Numbers numbers;
 
   /** The {@code guessed} columns are those whose types this load has told from their values. */
@@ -44,7 +46,7 @@ final class RowEncoder {
       Table table,
       Records records,
       List<Line> first,
-      Reading reading,
+      FileOptions reading,
       Numbers numbers,
       Set<String> guessed) {
     this.reading = reading;
@@ -55,7 +57,7 @@ final class RowEncoder {
       match(table, names, cell, guessed);
     }
     for (Field field : table.fields()) {
-      if (field.notNull() && !fields().contains(field)) {
+      if (field.notNull() && field.defaultValue() == null && !fields().contains(field)) {
         throw Problems.of(
             "it has no column " + field.name() + ", which table " + table.name() + " needs",
             "Its columns are " + names + ".");

@@ -8,6 +8,7 @@ import winnow.base.value.ValueErrors;
 import winnow.door.message.FieldNode;
 import winnow.door.message.FieldReader;
 import winnow.door.message.FieldValues;
+import winnow.tools.client.Problems;
 
 /** A reader's rows without the last few, which nothing has then tested or checked. */
 final class RowsBeforeFooter {
@@ -50,7 +51,11 @@ final class RowsBeforeFooter {
 
   private boolean read(FieldValues into) throws IOException {
     try {
-      return reader.next(into);
+      boolean found = reader.next(into);
+      if (found) {
+        into.complete();
+      }
+      return found;
     } catch (WinnowException failure) {
       boolean encoding = failure.state().equals(ValueErrors.BAD_ENCODING);
       throw Problems.at(

@@ -14,6 +14,7 @@ import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
 import winnow.door.copy.Doubts;
 import winnow.door.copy.RowScanner;
+import winnow.tools.client.Problems;
 
 /** The rows of delimited UTF-8, one at a time, with their values decoded where they lie. */
 final class ScannedRows {
@@ -30,13 +31,13 @@ final class ScannedRows {
   private long line;
   private long nextLine = 1;
 
-  ScannedRows(InputStream text, char delimiter, Reading reading) {
+  ScannedRows(InputStream text, char delimiter, FileOptions reading) {
     this.text = text;
     nullText = reading.nullText == null ? null : reading.nullText.getBytes(UTF_8);
     scanner = new RowScanner(options(delimiter, reading.quoting));
   }
 
-  static CopyOptions options(char delimiter, Reading.Quotes quoting) {
+  static CopyOptions options(char delimiter, FileOptions.Quotes quoting) {
     return CopyOptions.of(
         Map.of(
             "format",

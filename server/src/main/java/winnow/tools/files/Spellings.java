@@ -1,5 +1,7 @@
 package winnow.tools.files;
 
+import winnow.tools.client.Problems;
+
 /**
  * The ways of writing a number that a column takes. If only a file's first rows made it a column of
  * numbers, a later 007 may show that it holds identifiers.

@@ -14,6 +14,8 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.value.Times;
 import winnow.door.message.ColumnNames;
+import winnow.tools.client.Problems;
+import winnow.tools.client.Schema;
 import winnow.tools.files.Records.Line;
 
 /**
@@ -21,7 +23,7 @@ import winnow.tools.files.Records.Line;
  *
  * @param guessed the columns whose types the file does not give
  */
-record TableProposal(Table table, Set<String> guessed) {
+public record TableProposal(Table table, Set<String> guessed) {
   private static final String DATE = "\\d{4}-\\d\\d-\\d\\d";
   private static final String TIMESTAMP = DATE + "[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?";
 
@@ -32,7 +34,8 @@ record TableProposal(Table table, Set<String> guessed) {
 
   private static final int SPARE_DIGITS = 3;
 
-  static TableProposal of(String name, Records records, List<Line> rows, List<String> keyNames) {
+  public static TableProposal of(
+      String name, Records records, List<Line> rows, List<String> keyNames) {
     List<String> names = records.names();
     int width = names.isEmpty() && !rows.isEmpty() ? rows.getFirst().cells().length : names.size();
     if (width == 0) {

@@ -32,10 +32,11 @@ import winnow.door.message.FieldNode;
 import winnow.door.message.FieldReader;
 import winnow.door.message.FixFields;
 import winnow.door.message.JsonFields;
+import winnow.tools.client.Problems;
 
 /** The text of a file as UTF-8, compressed or not. Bytes that its encoding forbids are an error. */
-final class TextFile {
-  static final String SAY_ENCODING =
+public final class TextFile {
+  public static final String SAY_ENCODING =
       "Say its encoding, such as --encoding windows-1252 or UTF-16LE.";
   private static final Pattern JSON =
       Pattern.compile(
@@ -73,12 +74,12 @@ final class TextFile {
   }
 
   /** Opens a regular file of any format. {@code table} is null if it does not exist yet. */
-  static Records records(Path file, Reading reading, @Nullable Table table) throws IOException {
+  static Records records(Path file, FileOptions reading, @Nullable Table table) throws IOException {
     return records(file, false, reading, table);
   }
 
   /** {@code piped} says that the file is a copy of what came through a pipe. */
-  static Records records(Path file, boolean piped, Reading reading, @Nullable Table table)
+  static Records records(Path file, boolean piped, FileOptions reading, @Nullable Table table)
       throws IOException {
     CountingInputStream counted = new CountingInputStream(Files.newInputStream(file));
     try {
@@ -92,12 +93,12 @@ final class TextFile {
                 BUFFER_BYTES);
       }
       String magic = magic(bytes);
-      Reading.Format format =
+      FileOptions.Format format =
           reading.format != null ? reading.format : binaryFormat(magic, reading);
-      if (format == Reading.Format.PARQUET || format == Reading.Format.AVRO) {
+      if (format == FileOptions.Format.PARQUET || format == FileOptions.Format.AVRO) {
         try (InputStream content = bytes) {
           Path whole = packed ? copyOf(content) : file;
-          return format == Reading.Format.AVRO
+          return format == FileOptions.Format.AVRO
               ? AvroFile.records(whole, packed, reading, table)
               : MappedRecords.of(
                   Footer.without(
@@ -106,7 +107,7 @@ final class TextFile {
                   table);
         }
       }
-      if (format == Reading.Format.PROTOBUF) {
+      if (format == FileOptions.Format.PROTOBUF) {
         return ProtobufFile.records(new TextFile(file, counted, bytes), reading, table);
       }
       FOREIGN.forEach(
@@ -115,7 +116,7 @@ final class TextFile {
               throw Problems.of("this is " + kind, "Save or unpack it as CSV.");
             }
           });
-      if (format == null ? isFix(bytes, magic, reading) : format == Reading.Format.FIX) {
+      if (format == null ? isFix(bytes, magic, reading) : format == FileOptions.Format.FIX) {
         return fixRecords(file, counted, bytes, reading, table);
       }
       return textRecords(
@@ -130,7 +131,8 @@ final class TextFile {
   }
 
   private static Records textRecords(
-      TextFile whole, boolean mayBeCut, Reading reading, @Nullable Table table) throws IOException {
+      TextFile whole, boolean mayBeCut, FileOptions reading, @Nullable Table table)
+      throws IOException {
     String first = new String(whole.beginning, UTF_8).stripLeading();
     if (first.isEmpty()) {
       throw Problems.of("it is empty", "The export that made it may have failed.");
@@ -138,7 +140,7 @@ final class TextFile {
     boolean json =
         reading.format == null
             ? JSON.matcher(first).lookingAt()
-            : reading.format == Reading.Format.JSONL;
+            : reading.format == FileOptions.Format.JSONL;
     if (json && ONE_JSON_ARRAY.matcher(first).lookingAt()) {
       return whole.json(reading.footerLines(), reading, table);
     }
@@ -158,7 +160,8 @@ final class TextFile {
             table);
   }
 
-  private Records json(int footerRows, Reading reading, @Nullable Table table) throws IOException {
+  private Records json(int footerRows, FileOptions reading, @Nullable Table table)
+      throws IOException {
     return fields(
         root -> JsonFields.of(text, root, reading.mapping().isByName()),
         footerRows,
@@ -170,22 +173,22 @@ final class TextFile {
   Records fields(
       Function<FieldNode, FieldReader> reader,
       int footerRows,
-      Reading reading,
+      FileOptions reading,
       @Nullable Table table)
       throws IOException {
     return new FieldRecords(reader, text, this::progress, footerRows, reading, table);
   }
 
-  private static Reading.@Nullable Format binaryFormat(String magic, Reading reading) {
+  private static FileOptions.@Nullable Format binaryFormat(String magic, FileOptions reading) {
     return switch (magic) {
-      case "50415231" -> Reading.Format.PARQUET;
-      case "4f626a01" -> Reading.Format.AVRO;
-      default -> reading.schema == null ? null : Reading.Format.PROTOBUF;
+      case "50415231" -> FileOptions.Format.PARQUET;
+      case "4f626a01" -> FileOptions.Format.AVRO;
+      default -> reading.schema == null ? null : FileOptions.Format.PROTOBUF;
     };
   }
 
   /** Other text may quote a message, so it must begin with one, or be mapped by tags. */
-  private static boolean isFix(InputStream bytes, String magic, Reading reading)
+  private static boolean isFix(InputStream bytes, String magic, FileOptions reading)
       throws IOException {
     bytes.mark(BUFFER_BYTES);
     String first = new String(bytes.readNBytes(BUFFER_BYTES), charset(magic, reading.encoding));
@@ -195,7 +198,7 @@ final class TextFile {
         && (first.substring(0, message.start()).matches("\uFEFF?[-\\s\\d:.]*+")
             || (!reading.map.isEmpty()
                 && reading.mapping().fields().stream()
-                    .allMatch(field -> field.toString().matches("\\d+"))));
+                    .allMatch(field -> field.isComputed() || field.toString().matches("\\d+"))));
   }
 
   /**
@@ -205,7 +208,7 @@ final class TextFile {
       Path file,
       CountingInputStream counted,
       InputStream bytes,
-      Reading reading,
+      FileOptions reading,
       @Nullable Table table)
       throws IOException {
     String magic = magic(bytes);

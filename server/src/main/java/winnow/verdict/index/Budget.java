@@ -28,6 +28,18 @@ public record Budget(long bytes, long reserveBytes) {
 
   private static final double WEAK_FILTER_EAGERNESS = 7;
   private static final double YOUNG_TIMES = 2.9;
+
+  /**
+   * From this on, so few new keys pass the filter that young runs are not worth a merge of their
+   * own. They wait until they are {@link #isWorthWriting worth writing}, unless they are too many.
+   */
+  private static final double STRONG_FILTER_BYTES_PER_KEY = 1.2;
+
+  private static final double MOST_YOUNG_RUNS = 18;
+
+  /** A merge of so many buffers about 3 MB. */
+  private static final long BYTES_FOR_MANY_INPUTS = 32 << 20;
+
   private static final double LEAST_OLD_TIMES = 3.5;
   private static final int LEAST_YOUNG_MEMTABLES = 7;
 
@@ -108,11 +120,15 @@ public record Budget(long bytes, long reserveBytes) {
   int firstToMerge(List<Run> runs, long keys, boolean young) {
     double eagerness =
         bytes + reserveBytes < keys * WEAK_FILTER_BYTES_PER_KEY ? WEAK_FILTER_EAGERNESS : 1;
+    boolean roomy =
+        bytes >= BYTES_FOR_MANY_INPUTS
+            && bytes + reserveBytes >= keys * STRONG_FILTER_BYTES_PER_KEY;
+    double youngTimes = roomy ? MOST_YOUNG_RUNS : YOUNG_TIMES;
     int first = -1;
     long newer = 0;
     for (int i = runs.size() - 1; i >= 0; i--) {
       Run run = runs.get(i);
-      double times = young ? YOUNG_TIMES : LEAST_OLD_TIMES * patience(run);
+      double times = young ? youngTimes : LEAST_OLD_TIMES * patience(run);
       if (newer * eagerness >= run.count() * times) {
         first = i;
       }

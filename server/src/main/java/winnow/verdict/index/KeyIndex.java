@@ -1,7 +1,6 @@
 package winnow.verdict.index;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.base.wire.ClusterLevel;
-import winnow.verdict.index.VersionSearch.Goal;
 
 /**
  * The exact index of the winners in one range of hashes, on disk and within a memory budget.
@@ -63,11 +60,8 @@ public final class KeyIndex implements AutoCloseable {
   private final Upkeep upkeep;
   private final KeyCursor readBack;
   private final Search judging;
-  private final Search fewKeys;
-  private final Search manyKeys;
   private final VersionSearch judgingVersions;
-  private final VersionSearch fewVersions;
-  private final VersionSearch manyVersions;
+  private final ReadSearches reads;
   private final Map<Long, Long> keysByTable = new ConcurrentSkipListMap<>();
 
   private volatile Budget budget;
@@ -100,15 +94,12 @@ public final class KeyIndex implements AutoCloseable {
     this.runs = runs;
     this.readBack = new KeyCursor(log);
     this.judging = new Search(guard, runs, log, hash);
-    this.fewKeys = new Search(guard, runs, log, hash);
-    this.manyKeys = new Search(guard, runs, log, hash);
     this.judgingVersions = new VersionSearch(guard, runs, hash, bits, judging);
-    this.fewVersions = new VersionSearch(guard, runs, hash, bits, fewKeys);
-    this.manyVersions = new VersionSearch(guard, runs, hash, bits, manyKeys);
+    this.reads = new ReadSearches(guard, runs, log, hash, bits);
     limitHints();
     this.supersessions =
         new SupersessionLog(files.disk(), files.supersessions(), supersessionSalts);
-    this.upkeep = new Upkeep(guard, runs, log, judging, List.of(fewKeys, manyKeys));
+    this.upkeep = new Upkeep(guard, runs, log, judging, reads.searches());
   }
 
   /** Opens an index of rows that are not a ledger's. */
@@ -216,8 +207,33 @@ public final class KeyIndex implements AutoCloseable {
    * @throws KeySums.Mismatch once it has judged only rows before the piece that is wrong
    */
   public Set<Long> judge(List<? extends HeldKeys> pieces, LongConsumer losers) {
+    return judge(pieces, losers, () -> {});
+  }
+
+  /**
+   * The same, for a caller that can use the verdicts before the last winners are entered and read
+   * back, which takes as long again.
+   *
+   * @param decided runs at most once, when all losers are known and no table is inconsistent
+   */
+  public Set<Long> judge(List<? extends HeldKeys> pieces, LongConsumer losers, Runnable decided) {
     Set<Long> inconsistent = new TreeSet<>();
-    inBatches(pieces, batch -> judge(batch, losers, inconsistent));
+    long[] rowsLeft = {pieces.stream().mapToLong(HeldKeys::rows).sum()};
+    inBatches(
+        pieces,
+        batch -> {
+          screen(batch);
+          rowsLeft[0] -= batch.rows();
+          rule(
+              batch,
+              losers,
+              inconsistent,
+              () -> {
+                if (rowsLeft[0] == 0 && batch.rows() > 0 && inconsistent.isEmpty()) {
+                  decided.run();
+                }
+              });
+        });
     return inconsistent;
   }
 
@@ -300,23 +316,7 @@ public final class KeyIndex implements AutoCloseable {
   /** The same, for any row of each key. The latest is of those numbered below {@code endSeq}. */
   public List<@Nullable Winner> find(
       long table, BytesColumn keys, int from, int to, Sought sought, long endSeq) {
-    if (from == to
-        || !VersionedKeys.is(keys.data(), keys.offsets()[from], keys.offsets()[from + 1])) {
-      return findPlain(table, keys, from, to);
-    }
-    List<Goal> goals = new ArrayList<>(to - from);
-    for (int row = from; row < to; row++) {
-      goals.add(
-          sought == Sought.LATEST
-              ? new Goal(table, keys, row, Long.MAX_VALUE, endSeq)
-              : Goal.exact(table, keys, row));
-    }
-    VersionSearch versions = to - from <= FEW_KEYS ? fewVersions : manyVersions;
-    Search search = to - from <= FEW_KEYS ? fewKeys : manyKeys;
-    search.inTurn(() -> guard.unlocked(() -> versions.find(sought, goals)));
-    List<@Nullable Winner> found = new ArrayList<>(goals.size());
-    goals.forEach(goal -> found.add(goal.found));
-    return found;
+    return reads.find(table, keys, from, to, sought, endSeq);
   }
 
   /**
@@ -324,18 +324,7 @@ public final class KeyIndex implements AutoCloseable {
    * supersessions that this index has recorded for them.
    */
   public boolean confirms(KeyPiece piece, LongPredicate lost) {
-    long table = piece.table();
-    BytesColumn keys = piece.keys();
-    Wanted wanted = new Wanted(keys.size(), fingerprintBits);
-    int[] numbers = new int[keys.size()];
-    Arrays.setAll(numbers, row -> wanted.add(hash.of(table, keys, row), table, keys, row));
-    SecondSearch second = new SecondSearch(piece);
-    Runnable search =
-        () -> {
-          manyKeys.findEverywhere(wanted);
-          second.run(wanted, numbers, manyVersions.withoutShortCuts());
-        };
-    manyKeys.inTurn(() -> guard.unlocked(search));
+    SecondSearch second = reads.again(piece);
     return second.hasLosers(lost) && second.hasSupersessions(supersessionsBy(piece));
   }
 
@@ -362,26 +351,6 @@ public final class KeyIndex implements AutoCloseable {
   /** A hash of what the rows {@code [fromSeq, untilSeq)} superseded, which is 0 for nothing. */
   public long supersessionDigest(long fromSeq, long untilSeq) {
     return guard.watch(() -> supersessions.digest(fromSeq, untilSeq));
-  }
-
-  private List<@Nullable Winner> findPlain(long table, BytesColumn keys, int from, int to) {
-    Wanted wanted = new Wanted(to - from, fingerprintBits);
-    int[] numbers = new int[to - from];
-    guard.locked(
-        () -> {
-          for (int row = from; row < to; row++) {
-            long keyHash = hash.of(table, keys, row);
-            boolean passes = runs.filter().mayContain(fingerprint(keyHash));
-            numbers[row - from] = passes ? wanted.add(keyHash, table, keys, row) : Wanted.NONE;
-          }
-        });
-    Search search = to - from <= FEW_KEYS ? fewKeys : manyKeys;
-    search.inTurn(() -> guard.unlocked(() -> search.find(wanted)));
-    List<@Nullable Winner> winners = new ArrayList<>(numbers.length);
-    for (int number : numbers) {
-      winners.add(number == Wanted.NONE ? null : wanted.winner(number));
-    }
-    return winners;
   }
 
   /**
@@ -516,7 +485,7 @@ public final class KeyIndex implements AutoCloseable {
         rising.store(),
         source.latest(),
         supersessionPages,
-        ClusterLevel.current() > ClusterLevel.FIRST ? files.stem() : null,
+        files.stem(),
         log.salts().before(log.openPage()),
         supersessions.salts().before(supersessionPages));
   }
@@ -536,12 +505,7 @@ public final class KeyIndex implements AutoCloseable {
     Entering.again(manifest.indexedPage(), readBack, hash, fingerprintBits, runs, this::makeRoom);
   }
 
-  private void judge(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent) {
-    screen(batch);
-    rule(batch, losers, inconsistent);
-  }
-
-  private void rule(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent) {
+  private void rule(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent, Runnable ruled) {
     Wanted suspects = batch.suspects(fingerprintBits);
     judging.find(suspects, batch.replayed());
     Rulings rulings = Rulings.on(batch, suspects, judged, losers, inconsistent);
@@ -550,6 +514,7 @@ public final class KeyIndex implements AutoCloseable {
             ? List.of()
             : new VersionRulings(batch, suspects, rulings.laterVersions, judged, judgingVersions)
                 .rule(hash, losers, inconsistent, supersessions);
+    ruled.run();
     if (amendments.isEmpty()) {
       enter(batch, rulings);
     } else {
@@ -578,12 +543,12 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   private void limitHints() {
-    List.of(judgingVersions, fewVersions, manyVersions)
-        .forEach(versions -> versions.limitHints(budget.hints()));
+    judgingVersions.limitHints(budget.hints());
+    reads.limitHints(budget);
   }
 
   private long hintBytes() {
-    return judgingVersions.hintBytes() + fewVersions.hintBytes() + manyVersions.hintBytes();
+    return judgingVersions.hintBytes() + reads.hintBytes();
   }
 
   private long roomForMaxima() {
@@ -606,7 +571,7 @@ public final class KeyIndex implements AutoCloseable {
     screen(batch);
     if (batch.hasVersions()) {
       batch.suspectOnlyVersions();
-      rule(batch, _ -> {}, new TreeSet<>());
+      rule(batch, _ -> {}, new TreeSet<>(), () -> {});
     } else {
       enter(batch, Rulings.allWin(batch));
     }

@@ -14,6 +14,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Advice;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.row.WinnowException;
 
@@ -92,7 +93,7 @@ final class KeyLog implements AutoCloseable {
   }
 
   static KeyLog create(Guard guard, Disk disk, String name, PageSalts salts) {
-    return new KeyLog(guard, name, disk.create(name), salts, FIRST_PAGE);
+    return new KeyLog(guard, name, disk.create(name, DiskClaim.UNLIMITED), salts, FIRST_PAGE);
   }
 
   /** Opens the pages below {@code endPage}, and drops any after them. */

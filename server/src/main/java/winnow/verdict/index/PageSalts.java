@@ -2,7 +2,6 @@ package winnow.verdict.index;
 
 import java.util.Map;
 import java.util.TreeMap;
-import winnow.base.wire.ClusterLevel;
 
 /**
  * What the pages of one log are sealed with. An index that goes back to a checkpoint writes the
@@ -21,12 +20,10 @@ final class PageSalts {
     this.later = new TreeMap<>(later);
   }
 
-  /** These, with another salt from a page on, if the cluster's level lets a manifest name it. */
+  /** These, with another salt from a page on. */
   PageSalts from(int page, long salt) {
     PageSalts next = new PageSalts(first, later);
-    if (ClusterLevel.current() > ClusterLevel.FIRST) {
-      next.later.put(page, salt);
-    }
+    next.later.put(page, salt);
     return next;
   }
 

@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 
 /**
@@ -45,6 +46,7 @@ final class RunDraft implements AutoCloseable {
    */
   RunDraft(
       Disk disk,
+      DiskClaim claim,
       String name,
       int id,
       long salt,
@@ -58,7 +60,7 @@ final class RunDraft implements AutoCloseable {
     this.bufferedBlocks = bufferedBlocks;
     homes = (long) (content.count / LOAD) + 1;
     sieveBlocks = young ? 0 : RunSieve.blocksFor(content.count);
-    file = disk.create(name);
+    file = disk.create(name, claim);
     output = young ? file::writeLazily : file::write;
     attempt = new Attempt(SlotFormat.narrowest(homes, content.pages));
   }

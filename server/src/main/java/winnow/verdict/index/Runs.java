@@ -217,7 +217,15 @@ final class Runs implements AutoCloseable {
   }
 
   private RunDraft draft(int id, RunDraft.Content content, boolean young, int bufferedBlocks) {
+    // Merges claim their room beforehand, and a memtable must be written whatever is left.
     return new RunDraft(
-        files.disk(), files.run(id), id, salt + id + 1, content, young, bufferedBlocks);
+        files.disk(),
+        files.room()::noteWritten,
+        files.run(id),
+        id,
+        salt + id + 1,
+        content,
+        young,
+        bufferedBlocks);
   }
 }

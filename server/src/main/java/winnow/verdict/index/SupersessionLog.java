@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 
 /**
@@ -103,7 +104,8 @@ final class SupersessionLog implements AutoCloseable {
     int pages = bufferedPages();
     if (pages > 0) {
       sealOpenPage(buffer, pages - 1);
-      DiskFile open = Objects.requireNonNullElseGet(file, () -> disk.create(name));
+      DiskFile open =
+          Objects.requireNonNullElseGet(file, () -> disk.create(name, DiskClaim.UNLIMITED));
       file = open;
       open.write(position(writtenPages), buffer, 0, pages * PAGE_BYTES);
       writtenPages += pages;

@@ -141,14 +141,15 @@ final class BacklogQueue {
   /** Sends the transactions of a choice to the back of the queue. */
   void serve(List<Progress> chosen) {
     for (Progress progress : chosen) {
-      transactions.put(progress.joint(), requireNonNull(transactions.remove(progress.joint())));
+      transactions.put(
+          progress.atomicWrite(), requireNonNull(transactions.remove(progress.atomicWrite())));
     }
   }
 
   static long rows(List<Progress> chosen, LedgerState state) {
     long rows = 0;
     for (Progress progress : chosen) {
-      Remainder left = requireNonNull(state.order().backlog().get(progress.joint()));
+      Remainder left = requireNonNull(state.order().backlog().get(progress.atomicWrite()));
       rows += Math.max(0, left.rows() - progress.rowsLeft());
     }
     return rows;

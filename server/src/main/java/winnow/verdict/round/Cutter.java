@@ -7,6 +7,7 @@ import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.OrderCommand.Numbering;
 import winnow.cluster.ledger.Round;
 import winnow.verdict.round.credit.Grants;
+import winnow.verdict.round.credit.Pace;
 
 /**
  * Decides which rows the leader's next entry numbers, and whether it makes a round. A cut costs
@@ -30,18 +31,15 @@ final class Cutter {
 
   private static final long CAUTION_MILLIS = 3_000;
 
-  /** Rows can be previewed only once all others have their verdicts. They wait this long for it. */
-  private static final long PREVIEW_WAIT_MILLIS = 50;
-
   /**
    * What an entry does besides covering rounds.
    *
    * @param afterTail whether another entry must first make a round of the tail
-   * @param preview whether the entry first waits for a {@link Preview} of the rows
+   * @param preview if not null, there is no entry until this has been previewed
    */
-  record Cut(Numbering rows, boolean seal, boolean afterTail, boolean preview) {
+  record Cut(Numbering rows, boolean seal, boolean afterTail, OfferedKeys.@Nullable Plan preview) {
     Cut(Numbering rows, boolean seal, boolean afterTail) {
-      this(rows, seal, afterTail, false);
+      this(rows, seal, afterTail, null);
     }
   }
 
@@ -102,19 +100,24 @@ final class Cutter {
     Pace pace = grants.pace(state);
     boolean hasTail = !order.tail().isEmpty();
     long watermark = open.isEmpty() ? order.sealed() : open.getFirst().firstSeq();
-    Numbering rows = intake.choose(state, grants.rows(state, watermark, waitedMillis));
+    long allowance = grants.rows(state, watermark, waitedMillis);
+    Numbering rows = intake.choose(state, allowance);
     long count = Intake.rows(rows, state);
     // A tail is begun only with room to grow, or most would end early, each in an extra round.
     long room = watermark + grants.coldRows(state) / (hasTail ? 1 : 2) - order.numbered();
     noteWait(waitedMillis, now);
-    if (!hasTail && waitedMillis < PREVIEW_WAIT_MILLIS && previews.canAsk(state, rows)) {
+    OfferedKeys.Plan toPreview = previews.choose(state, rows, allowance);
+    if (toPreview != null && !hasTail && waitedMillis < previews.patienceMillis()) {
       if (!order.uncovered().isEmpty() || now < roundDueMillis(state, open)) {
         return null;
       }
       blocked = false;
       roundMillis = now;
       spacingMillis = pace.leastMillis();
-      return new Cut(intake.serve(rows), true, false, true);
+      return new Cut(Numbering.NONE, true, false, toPreview);
+    }
+    if (!rows.isEmpty()) {
+      previews.eagerWait().end();
     }
     boolean fits = isQuick(pace, now) && count <= room;
     blocked = !intake.isEmpty() && (blocked || !fits);
@@ -140,6 +143,7 @@ final class Cutter {
     Pace pace = grants.pace(state);
     boolean soon =
         blocked || awaitedSeq > state.order().sealed() || (!pace.large() && open.isEmpty());
-    return roundMillis + (soon ? spacingMillis : pace.mostMillis());
+    return Math.max(
+        roundMillis + (soon ? spacingMillis : pace.mostMillis()), previews.eagerWait().dueMillis());
   }
 }

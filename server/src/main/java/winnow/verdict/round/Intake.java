@@ -1,5 +1,6 @@
 package winnow.verdict.round;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,14 +11,14 @@ import java.util.Set;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.OrderCommand.Joint;
+import winnow.cluster.ledger.OrderCommand.AtomicWrite;
 import winnow.cluster.ledger.OrderCommand.Length;
 import winnow.cluster.ledger.OrderCommand.Numbering;
 import winnow.cluster.ledger.OrderCommand.Progress;
 
 /** Durable rows that wait for their numbers, and the fair choice of those in the next round. */
 final class Intake {
-  private record Sized(Joint joint, long vettedAt, long bytes) {}
+  private record Sized(AtomicWrite atomicWrite, long vettedAt, long bytes) {}
 
   /** The extent that was served longest ago comes first. */
   private final Map<Long, Report.Durable> waiting = new LinkedHashMap<>();
@@ -32,9 +33,10 @@ final class Intake {
   }
 
   void add(Report.Whole report, LedgerState state) {
-    Joint joint = report.joint();
-    if (!joint.isSettled(state)) {
-      wholes.put(report.key(), new Sized(joint, report.vettedAt(), EntrySize.of(joint)));
+    AtomicWrite atomicWrite = report.atomicWrite();
+    if (!atomicWrite.isSettled(state)) {
+      wholes.put(
+          report.key(), new Sized(atomicWrite, report.vettedAt(), EntrySize.of(atomicWrite)));
     }
   }
 
@@ -66,22 +68,24 @@ final class Intake {
   Numbering choose(LedgerState state, long allowanceRows) {
     long fence = state.barriers().fence();
     waiting.values().removeIf(report -> report.vettedAt() < fence || report.isSettled(state));
-    wholes.values().removeIf(whole -> whole.vettedAt() < fence || whole.joint().isSettled(state));
+    wholes
+        .values()
+        .removeIf(whole -> whole.vettedAt() < fence || whole.atomicWrite().isSettled(state));
     int large = backlog.waiting();
     long share = waiting.isEmpty() && large == 0 ? allowanceRows : Math.ceilDiv(allowanceRows, 2);
     long taken = 0;
     long vettedAt = Long.MAX_VALUE;
-    List<Joint> joints = new ArrayList<>();
+    List<AtomicWrite> atomicWrites = new ArrayList<>();
     long bytes = 0;
     boolean takesChanges = state.watermark() >= state.barriers().shownAt();
     for (Sized whole : wholes.values()) {
-      if ((takesChanges || whole.joint().changes() == null)
+      if ((takesChanges || whole.atomicWrite().changes() == null)
           && taken < share
-          && bytes + whole.bytes() <= EntrySize.JOINTS_BYTES) {
+          && bytes + whole.bytes() <= EntrySize.ATOMIC_WRITES_BYTES) {
         bytes += whole.bytes();
-        taken += unnumbered(whole.joint().lengths(), state);
+        taken += unnumbered(whole.atomicWrite().lengths(), state);
         vettedAt = Math.min(vettedAt, whole.vettedAt());
-        joints.add(whole.joint());
+        atomicWrites.add(whole.atomicWrite());
       }
     }
     long rest = Math.max(allowanceRows - taken, allowanceRows - share);
@@ -99,7 +103,26 @@ final class Intake {
       vettedAt =
           Math.min(vettedAt, Objects.requireNonNull(waiting.get(length.extent())).vettedAt());
     }
-    return new Numbering(lengths, joints, vettedAt, progress);
+    return new Numbering(lengths, atomicWrites, vettedAt, progress);
+  }
+
+  /** Whether an extent has been reported durable up to the end of a statement at this length. */
+  boolean isDurable(Length length) {
+    Report.Durable report = waiting.get(length.extent());
+    return report != null && Ints.contains(report.boundaries(), length.rows());
+  }
+
+  /** Of lengths that are all {@link #isDurable durable}. */
+  Numbering numbering(List<Length> lengths) {
+    long vettedAt = Long.MAX_VALUE;
+    for (Length length : lengths) {
+      if (!isDurable(length)) {
+        throw new IllegalStateException(length + " has not been reported durable");
+      }
+      vettedAt =
+          Math.min(vettedAt, Objects.requireNonNull(waiting.get(length.extent())).vettedAt());
+    }
+    return new Numbering(lengths, List.of(), vettedAt);
   }
 
   /** Sends the extents of a choice to the back of the queue. */
@@ -107,8 +130,8 @@ final class Intake {
     for (Length length : chosen.lengths()) {
       waiting.put(length.extent(), Objects.requireNonNull(waiting.remove(length.extent())));
     }
-    for (Joint joint : chosen.joints()) {
-      long key = Report.Whole.key(joint);
+    for (AtomicWrite atomicWrite : chosen.atomicWrites()) {
+      long key = Report.Whole.key(atomicWrite);
       wholes.put(key, Objects.requireNonNull(wholes.remove(key)));
     }
     backlog.serve(chosen.backlog());
@@ -117,8 +140,8 @@ final class Intake {
 
   static long rows(Numbering chosen, LedgerState state) {
     long rows = unnumbered(chosen.lengths(), state) + BacklogQueue.rows(chosen.backlog(), state);
-    for (Joint joint : chosen.joints()) {
-      rows += unnumbered(joint.lengths(), state);
+    for (AtomicWrite atomicWrite : chosen.atomicWrites()) {
+      rows += unnumbered(atomicWrite.lengths(), state);
     }
     return rows;
   }
@@ -126,7 +149,7 @@ final class Intake {
   private static long unnumbered(List<Length> lengths, LedgerState state) {
     Set<Long> counted = new HashSet<>();
     long rows = 0;
-    // A joint may name an extent several times, and its last length has all the rows.
+    // An atomic write may name an extent several times, and its last length has all the rows.
     for (Length length : lengths.reversed()) {
       Extent extent = state.extents().unfrozen().get(length.extent());
       if (extent != null && counted.add(extent.id())) {

@@ -7,17 +7,19 @@ import winnow.base.host.Settings;
 import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
+import winnow.verdict.round.credit.Pace;
 
 /**
  * From the leader to a node with key shards: a round that it means to propose, and that node's
  * share of its keys. The shards say which rows would lose, and change nothing. So one entry can
- * carry both the numbers and the verdicts.
+ * carry both the numbers and the verdicts. It may end the round early, after any of the keys.
  *
  * @param id tells it from every other, since a round that is not committed may be made anew
  * @param keys that tile the slices
+ * @param eager whether any of its writes is {@link EagerWait eager}
  */
 public record Preview(
-    long id, long round, long mapVersion, List<Round.Slice> slices, List<Keys> keys)
+    long id, long round, long mapVersion, List<Round.Slice> slices, List<Keys> keys, boolean eager)
     implements Message {
   private static final int LEVEL = 3;
 
@@ -27,6 +29,10 @@ public record Preview(
    * @param packs for the ranges of the key map with this version
    */
   public record Keys(long extent, int from, int to, long mapVersion, List<Pack> packs) {
+    public int rows() {
+      return to - from;
+    }
+
     public long sizeBytes() {
       long bytes = 64;
       for (Pack pack : packs) {
@@ -43,8 +49,13 @@ public record Preview(
    */
   public record Pack(int range, byte[] bytes, int[] sums) {}
 
-  /** From a writer to the leader: a report, with the keys of the rows that it adds. */
-  public record Offer(Report.Durable report, Keys keys) implements Message {}
+  /**
+   * From a writer to the leader: the keys of an append that is on its way to its holders. Its rows
+   * may be previewed meanwhile, but are numbered only after their report.
+   *
+   * @param eager how many of its writes are {@link EagerWait eager}
+   */
+  public record Offer(Keys keys, int eager) implements Message {}
 
   /** From a node to the leader: what its copies would answer, if the round were committed. */
   public record Answer(long id, List<Report.Verdict> verdicts) implements Message {}

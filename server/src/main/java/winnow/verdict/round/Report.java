@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.OrderCommand.Joint;
+import winnow.cluster.ledger.OrderCommand.AtomicWrite;
 
 /** What writers and key shards tell the ledger's leader. */
 public sealed interface Report {
@@ -52,14 +52,14 @@ public sealed interface Report {
    * From a writer: all parts of some transactions are durable. It sends no other until this one is
    * settled, except to say that it has vetted the same rows again.
    */
-  record Whole(Joint joint, long vettedAt) implements Report {
+  record Whole(AtomicWrite atomicWrite, long vettedAt) implements Report {
     /** Tells it from other writers' and, being negative, from the ids of extents. */
     long key() {
-      return key(joint);
+      return key(atomicWrite);
     }
 
-    static long key(Joint joint) {
-      return ~joint.id();
+    static long key(AtomicWrite atomicWrite) {
+      return ~atomicWrite.id();
     }
   }
 

@@ -22,6 +22,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.Routes;
 import winnow.cluster.overlay.Seating;
+import winnow.verdict.round.credit.Pace;
 
 /**
  * Carries a node's reports to the leader, and repeats them until the ledger shows their effect. In
@@ -110,11 +111,6 @@ final class Reporter implements Reports {
           fresh.add(List.of(report), holdMillis(relay == ledger.self() ? ledger.leader() : relay));
           remember(report);
         });
-  }
-
-  @Override
-  public void repeat(Report report) {
-    takeUpLater(() -> remember(report));
   }
 
   /** Nobody waits for these, so many share one wake-up and one message. */
@@ -213,7 +209,7 @@ final class Reporter implements Reports {
 
   /** A leader that lags is about to hand over, and its heir has none of the reports. */
   private void lookLater() {
-    boolean handsOver = ledger.state().cluster().lags(lastLeader);
+    boolean handsOver = ledger.state().cluster().isSlow(lastLeader);
     loop.after(handsOver ? HAND_OVER_LOOK_MILLIS : REPEAT_MILLIS / 2, this::repeatOverdue);
   }
 
@@ -229,7 +225,7 @@ final class Reporter implements Reports {
     return switch (report) {
       case Report.Verdict verdict -> verdict.round() < state.order().firstUncoveredRound();
       case Report.Durable durable -> durable.isSettled(state);
-      case Report.Whole whole -> whole.joint().isSettled(state);
+      case Report.Whole whole -> whole.atomicWrite().isSettled(state);
     };
   }
 

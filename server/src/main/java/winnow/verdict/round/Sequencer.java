@@ -15,8 +15,6 @@ import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.host.Request;
-import winnow.base.wire.ClusterLevel;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -26,8 +24,10 @@ import winnow.cluster.ledger.OrderCommand.Numbering;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.ledger.WatermarkObservation;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.verdict.round.credit.Accounts;
 import winnow.verdict.round.credit.Grants;
+import winnow.verdict.round.credit.Pace;
 
 /**
  * On the ledger's leader, turns reports into paced entries: the losers of finished rounds, and the
@@ -48,6 +48,9 @@ public final class Sequencer {
 
   /** After this long, a large cluster's leader asks whether a second answer will come at all. */
   private static final long SECOND_ANSWER_MILLIS = 50;
+
+  /** A round that takes this long after a prompt one has met a fault, so it asks at once. */
+  private static final long LATE_ROUND_MILLIS = 750;
 
   /** How many rounds may be rechecked at once. */
   private static final int RECHECKED_ROUNDS = 8;
@@ -80,17 +83,17 @@ public final class Sequencer {
     /** Why the others are absent decides only which check is awaited: theirs, or the recheck. */
     private boolean countsAlone(Round of, KeyMap.Range range, Report.Verdict answer) {
       boolean hasSiblings = range.copies().stream().anyMatch(node -> node != answer.node());
-      return isLast(of, range, answer)
-          && (!hasSiblings
-              || ClusterLevel.current() == ClusterLevel.FIRST
-              || rechecks.uphold(answer));
+      return isLast(of, range, answer) && (!hasSiblings || rechecks.uphold(answer));
     }
 
     private boolean isLast(Round of, KeyMap.Range range, Report.Verdict answer) {
       answeredMillis = Math.min(answeredMillis, host.nowMillis());
       long millis = host.nowMillis() - answeredMillis;
+      boolean faulted = lastRoundWasPrompt && host.nowMillis() - sinceMillis > LATE_ROUND_MILLIS;
       boolean late =
-          !grants.pace(state).large() || millis > host.patience().millis(SECOND_ANSWER_MILLIS);
+          !grants.pace(state).large()
+              || faulted
+              || millis > host.patience().millis(SECOND_ANSWER_MILLIS);
       return absent.allBut(
           answer.node(), range, of, state, new AbsentCopies.Wait(millis, late, disputed));
     }
@@ -118,11 +121,12 @@ public final class Sequencer {
   /**
    * The preview whose verdicts were last proposed, until the ledger shows a round of its number.
    */
-  private Previews.@Nullable Asked previewed;
+  private Previews.@Nullable Decided previewed;
 
   private Loop.@Nullable Timer wakeUp;
   private long wakeUpMillis;
   private boolean advanceQueued;
+  private boolean lastRoundWasPrompt;
 
   private Sequencer(Host host, Ledger ledger, Loop loop) {
     this.host = host;
@@ -133,7 +137,7 @@ public final class Sequencer {
     this.grants = new Grants(host, state);
     this.backlog = new BacklogQueue(new Accounts(host, ledger, loop), HeapShare.KEY_INBOX.of(host));
     this.rebuilds = new RebuildOrders(host, ledger, loop);
-    this.absent = new AbsentCopies(host, loop);
+    this.absent = new AbsentCopies(host, ledger, loop);
     this.intake = new Intake(backlog);
     this.previews = new Previews(host);
     this.cutter = new Cutter(intake, grants, previews);
@@ -197,8 +201,8 @@ public final class Sequencer {
   }
 
   private void take(Preview.Offer offer) {
-    previews.offer(offer.keys());
-    take(List.of(offer.report()));
+    previews.take(offer);
+    wakeAt(nextEntryMillis);
   }
 
   private void take(Preview.Answer answer) {
@@ -306,12 +310,14 @@ public final class Sequencer {
   }
 
   /** Every copy still judges a previewed round, and its answer checks the committed one. */
-  private void keepForComparing(Previews.Asked preview) {
+  private void keepForComparing(Previews.Decided preview) {
     if (preview.round().isLastCoveredIn(state)) {
       Entry entry = entry(preview.round().number());
       entry.round = preview.round();
       entry.tally = preview.tally();
       entry.tally.notePreviewed();
+      long now = host.nowMillis();
+      previews.eagerWait().committed(preview.eager(), now - preview.sinceMillis(), now);
     }
   }
 
@@ -374,7 +380,6 @@ public final class Sequencer {
       return;
     }
     refresh();
-    previews.follow(state);
     backlog.follow(state);
     List<OrderCommand.Coverage> coverage = finishedRounds(now);
     List<Round> uncovered = state.order().uncovered();
@@ -396,8 +401,8 @@ public final class Sequencer {
       }
       return;
     }
-    if (cut != null && cut.preview()) {
-      wakeAt(previews.ask(state, cut.rows()).untilMillis());
+    if (cut != null && cut.preview() != null) {
+      wakeAt(previews.ask(state, cut.preview()).untilMillis());
       return;
     }
     Pace pace = grants.pace(state);
@@ -407,7 +412,8 @@ public final class Sequencer {
     WatermarkObservation observation = observer.now();
     boolean afterTail = cut != null && cut.afterTail();
     if (afterTail
-        || (!coverage.isEmpty() && rows.joints().stream().anyMatch(one -> one.changes() != null))) {
+        || (!coverage.isEmpty()
+            && rows.atomicWrites().stream().anyMatch(one -> one.changes() != null))) {
       // Changes to the catalog may fill an entry. If this one is lost, a later one covers, and the
       // tail shares the next round.
       var _ =
@@ -418,22 +424,30 @@ public final class Sequencer {
     propose(new OrderCommand.Step(coverage, rows, seal, observation), now);
   }
 
-  /** Without the answers in time, the same rows make a round that is judged in the usual way. */
+  /** Without the answers in time, its durable rows make a round that is judged in the usual way. */
   private void proposeOnceAnswered(Previews.Asked asked, long now) {
-    RoaringBitmap losers = asked.losers();
-    if (losers == null && now < asked.untilMillis()) {
+    Previews.Outcome outcome = previews.tryToEnd(asked, intake);
+    if (outcome == null) {
       wakeAt(asked.untilMillis());
       return;
     }
-    previews.end(losers != null);
-    previewed = losers == null ? null : asked;
-    Round round = asked.round();
+    if (outcome.rows().isEmpty()) {
+      advanceSoon();
+      return;
+    }
+    previewed = outcome.decided();
+    if (previewed != null && EagerWait.awaits(previewed.eager())) {
+      ledger.expedite();
+    }
     var verdicts =
-        losers == null
+        previewed == null
             ? null
-            : new OrderCommand.Previewed(round.slices(), round.keyMap().version(), losers);
-    propose(
-        new OrderCommand.Step(List.of(), asked.rows(), true, observer.now(), true, verdicts), now);
+            : new OrderCommand.Previewed(
+                previewed.round().slices(),
+                previewed.round().keyMap().version(),
+                previewed.losers());
+    Numbering rows = intake.serve(outcome.rows());
+    propose(new OrderCommand.Step(List.of(), rows, true, observer.now(), true, verdicts), now);
   }
 
   private void propose(OrderCommand.Step step, long now) {
@@ -446,8 +460,9 @@ public final class Sequencer {
 
   /** A large cluster's leader sends each entry to many relays, and must keep time to spare. */
   private void rest(Pace pace) {
+    long tookMillis = host.nowMillis() - proposedMillis;
+    previews.noteCommit(tookMillis);
     if (pace.large()) {
-      long tookMillis = host.nowMillis() - proposedMillis;
       long gapMillis = Math.min(pace.leastMillis(), GAP_PER_COMMIT * tookMillis);
       nextEntryMillis = Math.max(nextEntryMillis, proposedMillis + gapMillis);
     }
@@ -474,6 +489,7 @@ public final class Sequencer {
         break;
       }
       cutter.covered(now - entry.sinceMillis, now);
+      lastRoundWasPrompt = now - entry.sinceMillis < LATE_ROUND_MILLIS / 3;
       coverage.add(new OrderCommand.Coverage(round.number(), losers));
     }
     return coverage;

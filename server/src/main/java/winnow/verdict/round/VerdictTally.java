@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class VerdictTally {
   }
 
   private record Copy(int node, long hashFrom) {}
+
+  /** The row count of an answer that was given for more rows than its round came to have. */
+  private static final int UNCOUNTED = -1;
 
   private final LoneAnswers lone;
 
@@ -64,6 +68,21 @@ final class VerdictTally {
     }
   }
 
+  /**
+   * Makes it the tally of only the first rows of its round, whose {@link #losers} it must have. The
+   * counts have then shown that every row was judged, but not how many of these each range has.
+   */
+  void keepFirst(int rows) {
+    losers = Objects.requireNonNull(losers).selectRange(0, rows);
+    answers.values().forEach(ofRange -> ofRange.replaceAll(answer -> first(rows, answer)));
+    proposed.replaceAll((_, answer) -> first(rows, answer));
+  }
+
+  private static Verdict first(int rows, Verdict of) {
+    RoaringBitmap losers = of.losers().selectRange(0, rows);
+    return new Verdict(of.node(), of.round(), of.hashFrom(), of.hashTo(), UNCOUNTED, losers);
+  }
+
   void add(Verdict verdict) {
     previewers.remove(new Copy(verdict.node(), verdict.hashFrom()));
     List<Verdict> ofRange = answers.computeIfAbsent(verdict.hashFrom(), _ -> new ArrayList<>());
@@ -71,7 +90,7 @@ final class VerdictTally {
     // Copies that agree share one bitmap, since answers are kept for seconds.
     ofRange.add(
         ofRange.stream()
-            .filter(other -> agree(other, verdict))
+            .filter(other -> other.rows() == verdict.rows() && agree(other, verdict))
             .findAny()
             .map(other -> other.from(verdict.node()))
             .orElse(verdict));
@@ -210,13 +229,20 @@ final class VerdictTally {
   private boolean agree(Verdict a, Verdict b) {
     return a == b
         || (a.hashTo() == b.hashTo()
-            && a.rows() == b.rows()
+            && (a.rows() == b.rows() || a.rows() == UNCOUNTED || b.rows() == UNCOUNTED)
             && (dropped.isEmpty()
-                ? a.supersessions() == b.supersessions() && a.losers().equals(b.losers())
+                ? a.supersessions() == b.supersessions() && haveSameLosers(a, b)
                 : difference(a, b).isEmpty()));
   }
 
+  /** Most answers share their bitmap, and comparing one with itself would walk all of it. */
+  private static boolean haveSameLosers(Verdict a, Verdict b) {
+    return a.losers() == b.losers() || a.losers().equals(b.losers());
+  }
+
   private RoaringBitmap difference(Verdict a, Verdict b) {
-    return RoaringBitmap.andNot(RoaringBitmap.xor(a.losers(), b.losers()), dropped);
+    return haveSameLosers(a, b)
+        ? new RoaringBitmap()
+        : RoaringBitmap.andNot(RoaringBitmap.xor(a.losers(), b.losers()), dropped);
   }
 }

@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Bookmark;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
@@ -28,11 +30,15 @@ final class CatchUp {
   /** Fewer are read from raw rows at once, since the watermark may be waiting. */
   private static final long FAR_ROWS = 1 << 20;
 
+  /** A copy that yields rests this many times as long as its last fetch took. */
+  private static final int REST_FACTOR = 3;
+
   private final ShardContext context;
   private final HashRange range;
 
   private @Nullable RawKeys raw;
   private long askDonorsAtMillis;
+  private long restUntilMillis = Long.MIN_VALUE;
   private long disputedRound = -1;
   private @Nullable Long waitingSinceMillis;
 
@@ -58,6 +64,11 @@ final class CatchUp {
     }
     KeyMap map = state.keyMap();
     List<Integer> copies = map.ranges().get(map.indexAt(range.from())).copies();
+    long startMillis = context.now();
+    if (startMillis < restUntilMillis && mustYield(state, copies)) {
+      return CompletableFuture.failedFuture(
+          new WinnowException(SqlState.UNAVAILABLE, "its siblings are busy with the feeds"));
+    }
     List<Integer> donors = new ArrayList<>(List.of(context.self()));
     for (int node : context.byPromise(state, copies)) {
       if (node != context.self() && context.seemsUp(state, node)) {
@@ -69,6 +80,7 @@ final class CatchUp {
             winners -> {
               raw = null;
               waitingSinceMillis = null;
+              restUntilMillis = context.now() + REST_FACTOR * (context.now() - startMillis);
               return winners;
             },
             context.loop())
@@ -81,6 +93,13 @@ final class CatchUp {
               return fromRawRows(state, fromSeq);
             },
             context.loop());
+  }
+
+  /** Whether rounds are slow, and are decided without this copy. */
+  private boolean mustYield(LedgerState state, List<Integer> copies) {
+    return context.host().patience().strainMillis() > 0
+        && state.cluster().isRestarting(context.self())
+        && copies.stream().filter(node -> context.routes().delayRank(node) == 0).count() >= 2;
   }
 
   /**

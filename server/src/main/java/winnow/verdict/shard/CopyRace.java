@@ -17,7 +17,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.cluster.overlay.Routes;
 
 /** Asks a range's copies in turn, the next when one fails or is slow, until one answers. */
@@ -86,8 +86,7 @@ final class CopyRace<T> {
   private void pass() {
     if (context.now() - startMillis >= patience.millis(GIVE_UP_MILLIS)) {
       result.completeExceptionally(
-          new WinnowException(
-              SqlState.UNAVAILABLE, "cannot look up the key: " + reason, "Try again."));
+          new WinnowException(SqlState.UNAVAILABLE, KeyLookup.OUT_OF_REACH + reason, "Try again."));
       return;
     }
     LedgerState state = context.ledger().state();
@@ -156,7 +155,7 @@ final class CopyRace<T> {
 
   private void failed(WinnowException failure) {
     if (failure.state().equals(SqlState.UNDEFINED_TABLE)
-        || failure.state().equals(RowFloor.EXPIRED)) {
+        || failure.state().equals(ExpiryBound.EXPIRED)) {
       cancelTimer();
       result.completeExceptionally(failure);
     } else {

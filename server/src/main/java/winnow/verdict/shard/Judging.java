@@ -53,7 +53,8 @@ public final class Judging implements KeyLookup {
     shards.start();
     router.start();
     lookups.start();
-    new Shuffle(context, reader, router, shards, sending).start();
+    KeySplitter splitter = new KeySplitter(context, reader);
+    new Shuffle(context, splitter, router, shards, sending).start();
     new KeySupply(context, reader, shards).start();
     new Rechecker(context, shards).start();
     new Placer(context, host.loop("judge-placer")).start();
@@ -62,7 +63,7 @@ public final class Judging implements KeyLookup {
         shards,
         lookups,
         SupersessionReads.start(context, shards),
-        new KeyOffers(context, reader, sending));
+        new KeyOffers(context, splitter, sending));
   }
 
   /** The way to the leader for this node's writer, which adds the keys to small reports. */
@@ -75,9 +76,12 @@ public final class Judging implements KeyLookup {
     return shards.indexes();
   }
 
-  /** How many of this node's copies have not reached the watermark since they were opened. */
-  public CompletableFuture<Integer> lackedRanges() {
-    return shards.lackedRanges();
+  /**
+   * How many of this node's copies have not reached the watermark since they were opened, or are
+   * short of this number.
+   */
+  public CompletableFuture<Integer> lackedRanges(long seq) {
+    return shards.lackedRanges(seq);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import winnow.base.row.BytesColumn;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.verdict.index.Sought;
 import winnow.verdict.index.Supersessions;
@@ -11,6 +12,14 @@ import winnow.verdict.index.Supersessions;
 /** Finds winners through the key shards, on whichever nodes they are. Safe from any thread. */
 public interface KeyLookup {
   long ABSENT = -1;
+
+  /** How the refusal begins when no copy of a range answers. */
+  String OUT_OF_REACH = "cannot look up the key: ";
+
+  /** Whether this is that refusal, from any node. Its state is that of all which may be retried. */
+  static boolean isOutOfReach(WinnowException failure) {
+    return String.valueOf(failure.getMessage()).startsWith(OUT_OF_REACH);
+  }
 
   /**
    * Where each key's winner is, in the order of the keys.

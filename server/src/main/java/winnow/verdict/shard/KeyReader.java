@@ -146,13 +146,20 @@ record KeyReader(Store store) {
    */
   private static Chunk chunk(KeyHash hash, Copy copy, Copy second, Span span, int from, int to) {
     int[] columns = Ints.toArray(span.key());
-    BytesColumn keys = keys(copy.rows().readWithin(columns, from, to, CHUNK_BYTES), span);
-    BytesColumn again = keys(second.rows().read(columns, from, from + keys.size()), span);
-    long[] tags = KeySums.tags(hash, span.table(), again, from);
+    boolean versioned = span.versioned();
+    BytesColumn keys = keys(copy.rows().readWithin(columns, from, to, CHUNK_BYTES), versioned);
+    BytesColumn again = keys(second.rows().read(columns, from, from + keys.size()), versioned);
+    return chunk(hash, span.table(), span.extent(), from, keys, again);
+  }
+
+  /** The same from two such readings of the rows that begin at an offset. */
+  static Chunk chunk(
+      KeyHash hash, long table, long extent, int from, BytesColumn keys, BytesColumn again) {
+    long[] tags = KeySums.tags(hash, table, again, from);
     if (!areEqual(keys, again)) {
-      LOG.error("two readings of extent {} differ: check this machine's memory", span.extent());
+      LOG.error("two readings of extent {} differ: check this machine's memory", extent);
       throw new WinnowException(
-          SqlState.UNAVAILABLE, "two readings of extent " + span.extent() + " differ");
+          SqlState.UNAVAILABLE, "two readings of extent " + extent + " differ");
     }
     return new Chunk(from, keys, tags);
   }
@@ -226,8 +233,8 @@ record KeyReader(Store store) {
     return (int) Math.min(end, (from / CHUNK_ROWS + 1L) * CHUNK_ROWS);
   }
 
-  private static BytesColumn keys(Batch keyColumns, Span span) {
-    return PackedKeys.of(KeyEncoding.encode(keyColumns), span.versioned());
+  static BytesColumn keys(Batch keyColumns, boolean versioned) {
+    return PackedKeys.of(KeyEncoding.encode(keyColumns), versioned);
   }
 
   private <T> T withTwoViews(

@@ -1,8 +1,8 @@
 package winnow.verdict.shard;
 
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -24,7 +24,13 @@ final class KeySplitter {
   /** A slice travels in one message, which must fit in the heap of the smallest node. */
   private static final long MAX_SLICE_BYTES = 10 << 20;
 
+  private interface Rows {
+    void accept(int from, int to);
+  }
+
   private final long roundBytes;
+  private final EarlyKeys early;
+  private final Counter earlyRows;
   private final KeyReader reader;
   private final List<Loop> helpers = new ArrayList<>();
   private int turn;
@@ -32,6 +38,8 @@ final class KeySplitter {
   KeySplitter(ShardContext context, KeyReader reader) {
     this.reader = reader;
     this.roundBytes = 2 * context.tuning().inboxBytes();
+    this.early = new EarlyKeys(context.tuning().inboxBytes() / 4);
+    this.earlyRows = context.host().meters().counter("winnow.judge.rows.early");
     int threads = context.tuning().threads();
     int count = Math.clamp(context.host().cores() / 3, Math.ceilDiv(threads, 2), threads);
     for (int i = 0; i < count; i++) {
@@ -57,25 +65,77 @@ final class KeySplitter {
             throw tooLarge();
           }
         };
-    if (slice.rows() <= PART_ROWS) {
-      return CompletableFuture.supplyAsync(
-          () -> reader.split(state, slice, slice.from(), slice.to(), extent, layout, packed),
-          Runnable::run);
+    List<CompletableFuture<List<List<Part>>>> parts = new ArrayList<>();
+    Rows read =
+        (from, to) -> {
+          if (to - from > PART_ROWS) {
+            inParts(
+                from,
+                to,
+                (first, end) ->
+                    parts.add(
+                        nextHelper()
+                            .submit(
+                                () ->
+                                    reader.split(
+                                        state, slice, first, end, extent, layout, packed))));
+          } else {
+            parts.add(
+                CompletableFuture.supplyAsync(
+                    () -> reader.split(state, slice, from, to, extent, layout, packed),
+                    Runnable::run));
+          }
+        };
+    int from = slice.from();
+    for (EarlyKeys.Reading ready : early.take(slice, layout.map().version())) {
+      if (from < ready.from()) {
+        read.accept(from, ready.from());
+      }
+      parts.add(ready.numbered(slice, packed));
+      from = ready.to();
+      earlyRows.increment(ready.to() - ready.from());
     }
-    int partRows = Math.max(PART_ROWS, Math.ceilDiv(slice.rows(), helpers.size()));
-    CompletableFuture<List<List<Part>>> whole = null;
-    for (int from = slice.from(), to; from < slice.to(); from = to) {
-      to = from + Math.min(partRows, slice.to() - from);
-      int first = from;
-      int end = to;
-      turn = (turn + 1) % helpers.size();
-      var part =
-          helpers
-              .get(turn)
-              .submit(() -> reader.split(state, slice, first, end, extent, layout, packed));
-      whole = whole == null ? part : whole.thenCombine(part, KeySplitter::join);
+    if (from < slice.to() || parts.isEmpty()) {
+      read.accept(from, slice.to());
     }
-    return Objects.requireNonNull(whole);
+    return parts.stream()
+        .reduce((earlier, later) -> earlier.thenCombine(later, KeySplitter::join))
+        .orElseThrow();
+  }
+
+  /** Begins on an extent's durable rows {@code [from, to)}, which have no numbers yet. */
+  void splitEarly(LedgerState state, Extent extent, int from, int to, KeyLayout layout) {
+    if (early.makeRoom(state)) {
+      Round.Slice unnumbered = new Round.Slice(extent.id(), extent.table(), from, to, from);
+      inParts(
+          from,
+          to,
+          (first, end) ->
+              early.add(
+                  extent.id(),
+                  first,
+                  end,
+                  layout.map().version(),
+                  packed ->
+                      nextHelper()
+                          .submit(
+                              () ->
+                                  reader.split(
+                                      state, unnumbered, first, end, extent, layout, packed))));
+    }
+  }
+
+  private void inParts(int from, int to, Rows part) {
+    int partRows = Math.max(PART_ROWS, Math.ceilDiv(to - from, helpers.size()));
+    for (int first = from, end; first < to; first = end) {
+      end = first + Math.min(partRows, to - first);
+      part.accept(first, end);
+    }
+  }
+
+  private Loop nextHelper() {
+    turn = (turn + 1) % helpers.size();
+    return helpers.get(turn);
   }
 
   private static WinnowException tooLarge() {

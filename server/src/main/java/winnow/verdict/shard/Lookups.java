@@ -19,7 +19,7 @@ import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.catalog.RowFloor;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.verdict.index.HashRange;
 import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
@@ -135,7 +135,7 @@ final class Lookups {
       }
     }
     LedgerState state = context.ledger().state();
-    RowFloor floor = state.catalog().floorOf(request.table());
+    ExpiryBound floor = state.catalog().floorOf(request.table());
     if (!floor.isWholeAt(request.watermark())
         && SpentKeys.isAnyOf(state, request.table(), request.keys())) {
       throw floor.refusal(request.watermark());

@@ -89,7 +89,10 @@ final class Placer {
   /** A member keeps its seat for this many replacement periods of being down. */
   private static final int SEAT_PERIODS = 20;
 
-  /** A node that is restarting will be back with its shards, so it is awaited this much longer. */
+  /**
+   * A node that was stopped in order will be back with its shards, so it is awaited this much
+   * longer.
+   */
   private static final long RESTART_MILLIS = 120_000;
 
   /** While members keep joining, plans wait for a pause of this long for each that there is. */
@@ -105,6 +108,9 @@ final class Placer {
   private final Map<Integer, Long> fullSinceMillis = new HashMap<>();
   private final Stragglers stragglers;
   private final Absences absences = new Absences();
+
+  /** Those that have been down since they last worked, and whether each has come back since. */
+  private final Map<Integer, Boolean> hasComeBack = new HashMap<>();
 
   /** What the last plan that changed nothing was made from, since planning a large map is slow. */
   private List<Object> settledInputs = List.of();
@@ -209,6 +215,17 @@ final class Placer {
     return now - plannedMillis < MAX_JOIN_WAIT_MILLIS;
   }
 
+  private void noteReturns(Cluster cluster) {
+    hasComeBack.keySet().removeIf(node -> cluster.isUp(node) && !cluster.isRestarting(node));
+    hasComeBack.replaceAll((node, before) -> before || cluster.isUp(node));
+    absences.actuallyLongerThan(0).forEach(node -> hasComeBack.putIfAbsent(node, false));
+  }
+
+  /** One that comes back gets the same mark, and if it then goes down again, it has failed. */
+  private boolean isStoppedInOrder(Cluster cluster, int node) {
+    return cluster.isRestarting(node) && !hasComeBack.getOrDefault(node, false);
+  }
+
   /** Every node keeps this up, so that a new leader does not start the clock again. */
   private Set<Integer> unfit(LedgerState state) {
     long now = context.now();
@@ -216,7 +233,8 @@ final class Placer {
     long patienceMillis = context.tuning().replaceAfterMillis();
     Set<Integer> unfit = new HashSet<>(absences.longerThan(patienceMillis));
     Set<Integer> overdue = absences.actuallyLongerThan(patienceMillis + RESTART_MILLIS);
-    unfit.removeIf(node -> state.cluster().isRestarting(node) && !overdue.contains(node));
+    noteReturns(state.cluster());
+    unfit.removeIf(node -> isStoppedInOrder(state.cluster(), node) && !overdue.contains(node));
     unfit.addAll(stragglers.shunned(state.cluster(), now));
     for (Member member : state.cluster().members().values()) {
       if (member.hasRoomFor(Lack.KEYS)) {

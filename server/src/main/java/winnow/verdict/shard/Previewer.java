@@ -39,7 +39,12 @@ final class Previewer {
    * @param asked the shards that have had their turn
    */
   private record Held(
-      int leader, long id, Round round, List<Delivery> deliveries, long bytes, Set<Shard> asked) {}
+      int leader,
+      Preview preview,
+      Round round,
+      List<Delivery> deliveries,
+      long bytes,
+      Set<Shard> asked) {}
 
   private final ShardContext context;
   private final SliceInbox inbox;
@@ -56,6 +61,9 @@ final class Previewer {
 
   /** Without a round's keys, this node's copies take its winners from their siblings. */
   void add(int leader, Preview preview, LedgerState state) {
+    if (preview.eager()) {
+      context.host().hurry();
+    }
     if (preview.round() < state.order().nextRound()
         || preview.mapVersion() != state.keyMap().version()
         || heldBytes > context.tuning().inboxBytes() / 4) {
@@ -65,23 +73,28 @@ final class Previewer {
     long endSeq = slices.getLast().firstSeq() + slices.getLast().rows();
     Round round =
         new Round(preview.round(), slices.getFirst().firstSeq(), endSeq, slices, state.keyMap());
-    List<Delivery> deliveries = new ArrayList<>();
-    for (int slice = 0; slice < slices.size(); slice++) {
-      deliveries.add(new Delivery(round.number(), slice, parts(preview, slices.get(slice)), false));
-    }
+    List<Delivery> deliveries = deliveries(preview, round);
     long bytes = deliveries.stream().mapToLong(Delivery::sizeBytes).sum();
     Held replaced =
         held.put(
-            round.number(),
-            new Held(leader, preview.id(), round, deliveries, bytes, new HashSet<>()));
+            round.number(), new Held(leader, preview, round, deliveries, bytes, new HashSet<>()));
     heldBytes += bytes - (replaced == null ? 0 : replaced.bytes);
+  }
+
+  /** For the preview's round, or a beginning of it. */
+  private static List<Delivery> deliveries(Preview preview, Round round) {
+    List<Delivery> deliveries = new ArrayList<>();
+    for (Round.Slice slice : round.slices()) {
+      deliveries.add(new Delivery(round.number(), deliveries.size(), parts(preview, slice), false));
+    }
+    return deliveries;
   }
 
   private static List<Part> parts(Preview preview, Round.Slice slice) {
     List<Part> parts = new ArrayList<>();
     long seqBase = slice.firstSeq() - slice.from();
     for (Preview.Keys keys : preview.keys()) {
-      if (keys.extent() == slice.extent()) {
+      if (isWithin(keys, slice)) {
         for (Preview.Pack pack : keys.packs()) {
           int[] sums = KeyPack.numberedSums(pack.bytes(), pack.sums(), slice.extent(), seqBase);
           parts.add(new Part(1, pack.bytes(), sums));
@@ -98,8 +111,28 @@ final class Previewer {
       heldBytes -= oldest.bytes;
       if (oldest.round.isLastCoveredIn(state)) {
         inbox.addCovered(oldest.round, oldest.deliveries);
+      } else if (oldest.round.firstSeq() < state.watermark()) {
+        Round shorter = oldest.round.upTo(state.watermark());
+        if (shorter.isLastCoveredIn(state) && hasKeysOfJust(oldest.preview, shorter)) {
+          inbox.addCovered(shorter, deliveries(oldest.preview, shorter));
+        }
       }
     }
+  }
+
+  /** A pack cannot be divided, and another leader may have ended the round within one. */
+  private static boolean hasKeysOfJust(Preview preview, Round round) {
+    long rows = 0;
+    for (Round.Slice slice : round.slices()) {
+      for (Preview.Keys keys : preview.keys()) {
+        rows += isWithin(keys, slice) ? keys.rows() : 0;
+      }
+    }
+    return rows == round.rows();
+  }
+
+  private static boolean isWithin(Preview.Keys keys, Round.Slice slice) {
+    return keys.extent() == slice.extent() && keys.to() <= slice.to();
   }
 
   /** Has the shards that have come up to the next round preview it, in one answer. */
@@ -143,7 +176,7 @@ final class Previewer {
           }
         });
     if (!verdicts.isEmpty()) {
-      var answer = new Preview.Answer(preview.id, verdicts);
+      var answer = new Preview.Answer(preview.preview.id(), verdicts);
       LightLoops.carry(() -> context.network().send(preview.leader, answer));
     }
   }

@@ -20,6 +20,11 @@ import winnow.verdict.round.Report.Verdict;
 final class Rechecker {
   private static final long FORGET_MILLIS = 1000;
 
+  /** A copy gives its verdict before it enters the winners, which is awaited for this long. */
+  private static final long ENTERING_MILLIS = 200;
+
+  private static final long LOOK_MILLIS = 2;
+
   /** What was found with an index says nothing of the one that has replaced it. */
   private record Question(Verdict verdict, KeyIndex index) {}
 
@@ -35,10 +40,10 @@ final class Rechecker {
   }
 
   void start() {
-    context.network().serve(Recheck.class, loop, (_, request) -> answer(request.verdict()));
+    context.network().serve(Recheck.class, loop, (_, request) -> answer(request.verdict(), 0));
   }
 
-  private CompletableFuture<Boolean> answer(Verdict verdict) {
+  private CompletableFuture<Boolean> answer(Verdict verdict, long waitedMillis) {
     LedgerState state = context.ledger().state();
     HashRange range = new HashRange(verdict.hashFrom(), verdict.hashTo());
     KeyIndex index = shards.furthest(range);
@@ -47,6 +52,14 @@ final class Rechecker {
             .filter(open -> open.number() == verdict.round())
             .findAny()
             .orElse(null);
+    if (round != null
+        && index != null
+        && index.judged() < round.endSeq()
+        && waitedMillis < ENTERING_MILLIS) {
+      CompletableFuture<Long> later = new CompletableFuture<>();
+      loop.after(LOOK_MILLIS, () -> later.complete(waitedMillis + LOOK_MILLIS));
+      return later.thenCompose(waited -> answer(verdict, waited));
+    }
     if (round == null || index == null || index.judged() < round.endSeq()) {
       return CompletableFuture.failedFuture(
           new WinnowException(SqlState.UNAVAILABLE, "this node cannot judge the round again"));

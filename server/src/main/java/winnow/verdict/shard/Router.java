@@ -165,10 +165,14 @@ final class Router {
         });
   }
 
-  /** In a large cluster a node's share is small, so one that is merely slow still gets it. */
+  /**
+   * A node that is merely silent still gets its share. The leader waits for its verdicts as soon as
+   * it is heard again, and it would take a second to ask for the keys.
+   */
   private boolean isWorthSending(LedgerState state, int node) {
     return context.seemsUp(state, node)
-        || (!context.routes().isDirect() && state.cluster().isUp(node));
+        || (state.cluster().isUp(node)
+            && !(context.routes().isDirect() && context.network().isBroken(node)));
   }
 
   private void pack(int hop, List<Consignment> consignments) {

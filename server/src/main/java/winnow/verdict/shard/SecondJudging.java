@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.verdict.index.HashRange;
@@ -38,6 +40,7 @@ record SecondJudging(
   private static final long QUICK_MILLIS = 500;
 
   private static final long SLOW_MILLIS = 10_000;
+  private static final long LOOK_MILLIS = 25;
 
   /**
    * Whether just those rows lose, and the index has the right supersessions. Call it on the loop.
@@ -80,11 +83,40 @@ record SecondJudging(
   }
 
   private CompletableFuture<Stretch> ask(Source source, ReadKeys request, long millis) {
-    return CatchUp.firstOf(
-        context,
-        context.byPromise(context.ledger().state(), source.holders()),
-        holder ->
-            context.network().call(holder, request, context.host().patience().millis(millis)));
+    LedgerState now = context.ledger().state();
+    CompletableFuture<Stretch> keys =
+        CatchUp.firstOf(
+                context,
+                context.byPromise(now, source.holders()),
+                holder ->
+                    context
+                        .network()
+                        .call(holder, request, context.host().patience().millis(millis)))
+            .copy();
+    onNewMarks(now.cluster(), keys, () -> ask(source, request, millis).thenAccept(keys::complete));
+    return keys;
+  }
+
+  /** The holder, or a node on the way, may be found silent only after it was asked. */
+  private void onNewMarks(Cluster known, Future<?> answer, Runnable askAgain) {
+    loop.after(
+        LOOK_MILLIS,
+        () -> {
+          if (answer.isDone()) {
+            return;
+          }
+          Cluster now = context.ledger().state().cluster();
+          if (now.members().keySet().stream()
+              .anyMatch(id -> isPrompt(known, id) && !isPrompt(now, id))) {
+            askAgain.run();
+          } else {
+            onNewMarks(known, answer, askAgain);
+          }
+        });
+  }
+
+  private static boolean isPrompt(Cluster cluster, int node) {
+    return cluster.isUp(node) && !cluster.lags(node);
   }
 
   private <T> CompletableFuture<Boolean> allInTurn(

@@ -21,8 +21,8 @@ import winnow.verdict.index.KeyHash;
 import winnow.verdict.index.KeyIndex;
 import winnow.verdict.index.KeySums;
 import winnow.verdict.round.Distrust;
-import winnow.verdict.round.Pace;
 import winnow.verdict.round.Report;
+import winnow.verdict.round.credit.Pace;
 import winnow.verdict.shard.SliceInbox.Arrivals;
 
 /**
@@ -380,7 +380,15 @@ final class Shard {
           }
           batch.get(at[0]).answer.losers.add((int) (seq - batch.get(at[0]).round().firstSeq()));
         };
-    for (long table : index.judge(pieces, lose)) {
+    boolean[] answered = {false};
+    Runnable decided =
+        () -> {
+          answered[0] = batch.stream().allMatch(this::isConfirmed);
+          if (answered[0]) {
+            answer(index, batch);
+          }
+        };
+    for (long table : index.judge(pieces, lose, decided)) {
       LedgerState state = context.ledger().state();
       if (!Shards.isDropped(state, table)
           && batch.getFirst().round().firstSeq() >= SpentKeys.endSeq(state, table)) {
@@ -389,16 +397,29 @@ final class Shard {
             "the index differs from the rounds up to " + batch.getLast().round().number());
       }
     }
+    batch.stream().filter(Work::ends).forEach(work -> index.advance(work.round().endSeq()));
+    if (!answered[0]) {
+      answer(index, batch);
+    }
+  }
+
+  /**
+   * A verdict that a sibling or a recheck must confirm need not wait until its keys are read back.
+   */
+  private boolean isConfirmed(Work work) {
+    KeyMap.Range judged = work.round().keyMap().exactly(range.from(), range.to());
+    return judged != null && judged.copies().size() > 1;
+  }
+
+  private void answer(KeyIndex index, List<Work> batch) {
     for (Work work : batch) {
       for (HeldKeys piece : work.pieces) {
         work.answer.rows += piece.rows();
       }
-      if (work.ends) {
-        index.advance(work.round().endSeq());
-        if (indexManager.index() == index
-            && !SpentKeys.mayBeIn(context.ledger().state(), work.round())) {
-          report(index, work.answer);
-        }
+      if (work.ends
+          && indexManager.index() == index
+          && !SpentKeys.mayBeIn(context.ledger().state(), work.round())) {
+        report(index, work.answer);
       }
     }
   }

@@ -125,7 +125,7 @@ final class Shards {
   }
 
   /** See {@link Judging#lackedRanges}. Safe from any thread. */
-  CompletableFuture<Integer> lackedRanges() {
+  CompletableFuture<Integer> lackedRanges(long seq) {
     return context
         .loop()
         .submit(
@@ -133,7 +133,7 @@ final class Shards {
               SortedSet<HashRange> lacked = new TreeSet<>();
               addCopies(context.ledger().state().keyMap(), lacked);
               shards.stream()
-                  .filter(Shard::isFilled)
+                  .filter(shard -> shard.isFilled() && shard.next() >= seq)
                   .forEach(shard -> lacked.remove(shard.name.range()));
               return lacked.size();
             });

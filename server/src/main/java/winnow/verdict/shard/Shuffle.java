@@ -13,13 +13,12 @@ import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
-import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.cluster.overlay.Seating;
 import winnow.verdict.shard.Messages.Consignment;
-import winnow.verdict.shard.Waybill.Item;
+import winnow.verdict.shard.SentSlices.Item;
 
 /**
  * Sends the keys of each new round's slices to the shards, from one holder of each. It promises
@@ -49,9 +48,9 @@ final class Shuffle {
   private List<Addressees> addressees = List.of();
   private long nextRound;
 
-  Shuffle(ShardContext context, KeyReader reader, Router router, Shards shards, Loop loop) {
+  Shuffle(ShardContext context, KeySplitter splitter, Router router, Shards shards, Loop loop) {
     this.context = context;
-    this.splitter = new KeySplitter(context, reader);
+    this.splitter = splitter;
     this.router = router;
     this.shards = shards;
     this.loop = loop;
@@ -90,7 +89,7 @@ final class Shuffle {
     if (senders.isEmpty()) {
       return;
     }
-    Waybill bill = waybill(round);
+    SentSlices bill = sentSlices(round);
     send(bill, bill.add(slicesOnDuty(senders, 0)));
     if (context.routes().isDirect()) {
       standBy(bill, slicesOnDuty(senders, 1));
@@ -108,14 +107,14 @@ final class Shuffle {
     return rollCall.promptMillis() + rollCall.restMillis() + shards.roundMillis() / 3;
   }
 
-  private Waybill waybill(Round round) {
+  private SentSlices sentSlices(Round round) {
     Seating seating = context.routes().seating();
     if (layout == null || layout.map().version() != round.keyMap().version() || seating != seated) {
       layout = new KeyLayout(round.keyMap());
       seated = seating;
       addressees = Addressees.of(layout, context.routes());
     }
-    return new Waybill(round, layout, addressees);
+    return new SentSlices(round, layout, addressees);
   }
 
   /** By the position of each slice that this node holds, its holders in their order of duty. */
@@ -149,7 +148,7 @@ final class Shuffle {
   }
 
   /** The longer a round has been late, the less another look is likely to find. */
-  private void watch(Waybill bill, long turnMillis, int turn) {
+  private void watch(SentSlices bill, long turnMillis, int turn) {
     LedgerState state = context.ledger().state();
     if (bill.round.firstSeq() < state.watermark()) {
       return;
@@ -172,7 +171,7 @@ final class Shuffle {
   }
 
   /** Acts on what the roll call has shown so far, and asks those who have not accounted for it. */
-  private void inquire(LedgerState state, Waybill bill) {
+  private void inquire(LedgerState state, SentSlices bill) {
     rollCall.look(state, bill.round);
     Map<Integer, List<Integer>> senders = sendersBySlice(state, bill.round);
     senders.keySet().removeIf(bill::has);
@@ -198,7 +197,7 @@ final class Shuffle {
     }
   }
 
-  private void standBy(Waybill bill, List<Integer> slices) {
+  private void standBy(SentSlices bill, List<Integer> slices) {
     Round round = bill.round;
     Runnable check =
         () -> {
@@ -212,13 +211,13 @@ final class Shuffle {
     }
   }
 
-  private void sendAgain(Waybill bill, List<Item> items) {
+  private void sendAgain(SentSlices bill, List<Item> items) {
     long slices = items.stream().mapToInt(item -> item.slice).distinct().count();
     context.host().meters().counter("winnow.judge.slices.resent").increment((double) slices);
     send(bill, items);
   }
 
-  private void send(Waybill bill, List<Item> items) {
+  private void send(SentSlices bill, List<Item> items) {
     LedgerState state = context.ledger().state();
     Map<Integer, List<Item>> bySlice = new TreeMap<>();
     items.forEach(item -> bySlice.computeIfAbsent(item.slice, _ -> new ArrayList<>()).add(item));
@@ -239,8 +238,7 @@ final class Shuffle {
             split,
             byCrew -> post(ofSlice, item -> item.to.consign(bill.round, item.slice, byCrew)),
             failure -> {
-              if (failure.state().equals(SqlState.LIMIT_EXCEEDED)
-                  && ClusterLevel.current() > ClusterLevel.FIRST) {
+              if (failure.state().equals(SqlState.LIMIT_EXCEEDED)) {
                 post(ofSlice, item -> item.to.withhold(bill.round, item.slice));
               } else {
                 LOG.warn("cannot send the keys of extent {}: {}", extent.id(), failure.toString());

@@ -6,7 +6,7 @@ import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 import winnow.verdict.index.Budget;
 
-/** The settings of judging, which docs/judging.md describes. */
+/** The settings of judging, which docs/internals/judging.md describes. */
 record Tuning(
     Budget indexMemory,
     int fingerprintBits,

@@ -1,5 +1,5 @@
 -- As much of PostgreSQL's catalog as clients ask for, over the sys schema and the listings
--- _tables, _views, _classes and _attributes, which node.CatalogTables makes.
+-- _tables, _indexes, _views, _classes and _attributes, which node.CatalogTables makes.
 --
 -- An oid is a bigint; a name, a "char" and an array are text.
 --
@@ -63,25 +63,26 @@ SELECT attrelid, attname, atttypid, -1 AS attstattarget, length AS attlen, attnu
   CASE WHEN length = 8 OR atttypid = 1186 THEN 'd' WHEN length = 2 THEN 's' WHEN length IN (1, 16, 64) THEN 'c'
     ELSE 'i' END AS attalign, false AS atthasmissing, NULL AS attmissingval,
   '' AS attcompression, attnotnull,
-  false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
+  default_text IS NOT NULL AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped, true AS attislocal,
   0 AS attinhcount, 0::int8 AS attcollation, NULL AS attacl, NULL AS attoptions, NULL AS attfdwoptions
 FROM pg_catalog._attributes JOIN pg_catalog._types t ON t.oid = atttypid;
 
 CREATE VIEW pg_catalog.pg_index AS
 SELECT index_oid AS indexrelid, relid AS indrelid, keys::int2 AS indnatts, keys::int2 AS indnkeyatts,
-  true AS indisunique, false AS indnullsnotdistinct, true AS indisprimary, false AS indisexclusion,
+  is_key AS indisunique, false AS indnullsnotdistinct, is_key AS indisprimary, false AS indisexclusion,
   true AS indimmediate, false AS indisclustered, true AS indisvalid, true AS indisready,
   false AS indisreplident, key_numbers AS indkey, btrim(repeat('0 ', keys::int)) AS indcollation,
   btrim(repeat('0 ', keys::int)) AS indclass, btrim(repeat('0 ', keys::int)) AS indoption, NULL AS indexprs,
   NULL AS indpred
-FROM pg_catalog._tables;
+FROM pg_catalog._indexes;
 
 CREATE VIEW pg_catalog.pg_constraint AS
 SELECT constraint_oid AS oid, key_name AS conname, 2200::int8 AS connamespace, 'p' AS contype,
   false AS condeferrable, false AS condeferred, true AS convalidated, relid AS conrelid,
   0::int8 AS contypid, index_oid AS conindid, 0::int8 AS conparentid, 0::int8 AS confrelid,
   ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype,
-  '{' || replace(key_numbers, ' ', ',') || '}' AS conkey, NULL AS confkey, NULL AS conbin
+  '{' || replace(key_numbers, ' ', ',') || '}' AS conkey, NULL AS confkey, NULL AS conbin,
+  true AS conislocal, 0 AS coninhcount, true AS connoinherit
 FROM pg_catalog._tables;
 
 CREATE VIEW pg_catalog.pg_am AS
@@ -99,13 +100,13 @@ SELECT 1663::int8 AS oid, 'pg_default' AS spcname, 10::int8 AS spcowner, NULL AS
 
 CREATE VIEW pg_catalog.pg_roles AS
 SELECT name AS rolname, admin AS rolsuper, true AS rolinherit, admin AS rolcreaterole,
-  false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, connection_limit::int AS rolconnlimit,
-  NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls,
+  false AS rolcreatedb, login AS rolcanlogin, false AS rolreplication, connection_limit::int AS rolconnlimit,
+  nullif(valid_until, 'infinity') AS rolvaliduntil, false AS rolbypassrls,
   9 + row_number() OVER (ORDER BY name <> 'winnow', name) AS oid
-FROM (SELECT name, rights LIKE '%admin%', connection_limit FROM sys.roles
+FROM (SELECT name, rights LIKE '%admin%', connection_limit, login, valid_until FROM sys.roles
   UNION ALL
-  SELECT 'winnow', true, -1 WHERE NOT EXISTS (SELECT FROM sys.roles WHERE name = 'winnow')
-) r (name, admin, connection_limit);
+  SELECT 'winnow', true, -1, true, 'infinity' WHERE NOT EXISTS (SELECT FROM sys.roles WHERE name = 'winnow')
+) r (name, admin, connection_limit, login, valid_until);
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper
@@ -144,7 +145,10 @@ CREATE VIEW pg_catalog.pg_get_keywords AS
 SELECT * FROM unnest('{analyse,analyze,concurrently,do,freeze,ilike,isnull,limit,notnull,offset,
   returning,variadic,verbose}'::text[]) word;
 
-CREATE TABLE pg_catalog.pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
+CREATE VIEW pg_catalog.pg_attrdef AS
+SELECT (attrelid / 8 * 1601 + attnum) % 4294967291 AS oid,
+  attrelid AS adrelid, attnum::int2 AS adnum, default_text AS adbin
+FROM pg_catalog._attributes WHERE default_text IS NOT NULL;
 
 -- information_schema
 
@@ -174,7 +178,7 @@ SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC';
 
 CREATE VIEW information_schema.columns AS
 SELECT 'winnow' AS table_catalog, nspname AS table_schema, relname AS table_name, attname AS column_name,
-  attnum::int AS ordinal_position, NULL AS column_default,
+  attnum::int AS ordinal_position, adbin AS column_default,
   CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END AS is_nullable,
   CASE category WHEN 'A' THEN 'ARRAY' ELSE sql_name END AS data_type,
   CASE WHEN category = 'S' AND atttypmod >= 0 THEN atttypmod - 4 END AS character_maximum_length,
@@ -190,6 +194,7 @@ FROM pg_catalog.pg_attribute
 JOIN pg_catalog.pg_class c ON c.oid = attrelid
 JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 JOIN pg_catalog._types t ON t.oid = atttypid
+LEFT JOIN pg_catalog.pg_attrdef ON adrelid = attrelid AND adnum = attnum
 WHERE relkind <> 'i';
 
 CREATE VIEW information_schema.table_constraints AS
@@ -227,14 +232,14 @@ CREATE FUNCTION pg_get_userbyid(role) RETURN (SELECT rolname FROM pg_catalog.pg_
 CREATE FUNCTION has_database_privilege(database, privilege) RETURN upper($2) = 'CONNECT';
 CREATE FUNCTION pg_table_is_visible(class) RETURN $1::int8 % 8 < 3;
 CREATE FUNCTION pg_type_is_visible(type) RETURN true;
+CREATE FUNCTION pg_get_expr(tree, class) RETURN $1::text;
+CREATE FUNCTION pg_get_expr(tree, class, pretty) RETURN $1::text;
 
--- Nothing has a comment, a default or a size in pages.
+-- Nothing has a comment or a size in pages.
 CREATE FUNCTION obj_description(object, catalog) RETURN NULL;
 CREATE FUNCTION obj_description(object) RETURN NULL;
 CREATE FUNCTION shobj_description(object, catalog) RETURN NULL;
 CREATE FUNCTION col_description(class, number) RETURN NULL;
-CREATE FUNCTION pg_get_expr(tree, class) RETURN NULL;
-CREATE FUNCTION pg_get_expr(tree, class, pretty) RETURN NULL;
 CREATE FUNCTION pg_table_size(class) RETURN NULL::int8;
 CREATE FUNCTION pg_database_size(database) RETURN NULL::int8;
 
@@ -296,10 +301,11 @@ CREATE FUNCTION pg_get_constraintdef(constraint_oid) RETURN
   (SELECT 'PRIMARY KEY (' || key_names || ')' FROM pg_catalog._tables WHERE constraint_oid = $1);
 CREATE FUNCTION pg_get_constraintdef(constraint_oid, pretty) RETURN pg_get_constraintdef($1);
 
-CREATE FUNCTION _indexdef(name, key_name, key_names) RETURN
-  'CREATE UNIQUE INDEX ' || quote_ident($2) || ' ON public.' || quote_ident($1) || ' USING btree (' || $3 || ')';
+CREATE FUNCTION _indexdef(name, index_name, key_names, is_key) RETURN
+  CASE WHEN $4 THEN 'CREATE UNIQUE INDEX ' ELSE 'CREATE INDEX ' END || quote_ident($2)
+  || ' ON public.' || quote_ident($1) || ' USING btree (' || $3 || ')';
 CREATE FUNCTION pg_get_indexdef(index) RETURN
-  (SELECT _indexdef(name, key_name, key_names) FROM pg_catalog._tables WHERE index_oid = $1);
+  (SELECT _indexdef(name, index_name, key_names, is_key) FROM pg_catalog._indexes WHERE index_oid = $1);
 CREATE FUNCTION pg_get_indexdef(index, number, pretty) RETURN CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
   ELSE (SELECT quote_ident(attname) FROM pg_catalog._attributes
     WHERE attrelid = $1 AND attrelid % 8 = 1 AND attnum = $2) END;

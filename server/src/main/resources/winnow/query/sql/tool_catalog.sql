@@ -1,13 +1,20 @@
 -- The rest of the catalog that pg_dump, migration tools and BI tools read. It builds on pg_catalog.sql.
 
 CREATE VIEW pg_catalog.pg_indexes AS
-SELECT 'public' AS schemaname, name AS tablename, key_name AS indexname, NULL AS tablespace,
-  _indexdef(name, key_name, key_names) AS indexdef
-FROM pg_catalog._tables;
+SELECT 'public' AS schemaname, name AS tablename, index_name AS indexname, NULL AS tablespace,
+  _indexdef(name, index_name, key_names, is_key) AS indexdef
+FROM pg_catalog._indexes;
 
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT relid, 'public' AS schemaname, t.name AS relname, winners AS n_live_tup, 0::int8 AS n_dead_tup
 FROM pg_catalog._tables t LEFT JOIN sys.tables s ON s.name = t.name;
+
+CREATE VIEW pg_catalog.pg_statio_all_tables AS
+SELECT relid, 'public' AS schemaname, name AS relname FROM pg_catalog._tables;
+
+CREATE VIEW information_schema.constraint_column_usage AS
+SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema, constraint_name
+FROM information_schema.key_column_usage;
 
 CREATE VIEW pg_catalog._acls AS
 SELECT relation, '{winnow=arwdDxt/winnow,' || string_agg(_quoted(item), ',' ORDER BY item) || '}' AS acl
@@ -36,6 +43,20 @@ SELECT classid::int8, objid, 0 AS objsubid, refclassid::int8, refobjid::int8, 0 
   JOIN pg_catalog._classes v ON v.relation = view_name
   JOIN pg_catalog._classes r ON r.relation = reads.relation AND r.schema = 'public' AND r.kind <> 'i'
 ) d (classid, objid, refclassid, refobjid, deptype);
+
+CREATE VIEW pg_catalog.pg_available_extensions AS
+SELECT extname AS name, extversion AS default_version, extversion AS installed_version, NULL AS comment
+FROM pg_catalog.pg_extension;
+
+-- It stands for pg_proc where that is joined to a type. As in pg_type, a function's name is its oid.
+CREATE VIEW pg_catalog._type_functions AS
+SELECT DISTINCT name AS oid, name AS proname, 11::int8 AS pronamespace
+FROM pg_catalog.pg_type, unnest(ARRAY[typinput, typoutput, typreceive, typsend]) name;
+
+CREATE VIEW information_schema.character_sets AS
+SELECT NULL AS character_set_catalog, NULL AS character_set_schema, 'UTF8' AS character_set_name,
+  'UCS' AS character_repertoire, 'UTF8' AS form_of_use, 'winnow' AS default_collate_catalog,
+  'pg_catalog' AS default_collate_schema, 'C' AS default_collate_name;
 
 -- Kinds of object that Winnow never has.
 

@@ -93,7 +93,7 @@ class LocalDiskTest {
     Disk disk = new LocalDisk(folder, 2);
     List<DiskFile> files = new ArrayList<>();
     for (int i = 0; i < 10; i++) {
-      files.add(disk.create("f/" + i));
+      files.add(disk.create("f/" + i, DiskClaim.UNLIMITED));
       files.getLast().write(0, new byte[1], 0, 1);
     }
     assertThat(descriptors()).isEqualTo(10);

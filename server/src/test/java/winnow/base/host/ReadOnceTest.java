@@ -16,7 +16,7 @@ class ReadOnceTest {
   @Test
   void thePageCacheKeepsWhatItHadAndNothingMore() {
     byte[] bytes = new byte[2 * HALF];
-    try (DiskFile file = new LocalDisk(folder).create("a")) {
+    try (DiskFile file = new LocalDisk(folder).create("a", DiskClaim.UNLIMITED)) {
       file.write(0, bytes, 0, bytes.length);
       file.sync();
       Advice.evict(folder.resolve("a"), HALF, bytes.length);

@@ -14,12 +14,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import winnow.base.host.Patience;
 
 class LinkTest {
   private static final Frame PING = new Frame(Frame.Kind.PING, 0, 0, 1, 1, 2);
 
   private static final class Closings implements Link.Watcher {
     final List<Link> links = new ArrayList<>();
+    boolean down;
+
+    @Override
+    public boolean isGivenUpByOthers() {
+      return down;
+    }
 
     @Override
     public void heard() {}
@@ -47,7 +54,9 @@ class LinkTest {
   void aLongQueueTakesNoMoreOnceHalfOfTheMemoryIsInUse() {
     EmbeddedChannel channel = new EmbeddedChannel();
     AtomicLong used = new AtomicLong(1601);
-    Link link = new Link(channel, "peer:1", PING, new Queues(3200, used::get), new Closings());
+    Link link =
+        new Link(
+            channel, "peer:1", PING, new Queues(3200, used::get, new AtomicLong()), new Closings());
     link.begin(channel.newPromise());
     List<Boolean> refused = new ArrayList<>();
     for (int id = 0; id < 4; id++) {
@@ -58,6 +67,27 @@ class LinkTest {
       refused.add(call.isCompletedExceptionally());
     }
     assertThat(refused).containsExactly(false, false, true, false);
+  }
+
+  @Test
+  void callsToASilentPeerFailOnceItIsMarkedDown() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    Closings watcher = new Closings();
+    Link link = new Link(channel, "peer:1", PING, Queues.OF_PROCESS, watcher);
+    link.begin(channel.newSucceededFuture());
+    CompletableFuture<?> call = link.call(1, Unpooled.copyInt(1), Boolean.class, 60_000);
+    channel.runPendingTasks();
+    Patience patience = new Patience(() -> 0);
+    for (int tick = 0; tick < 6; tick++) {
+      link.tick(patience);
+    }
+    assertThat(call).isNotDone();
+
+    watcher.down = true;
+    link.tick(patience);
+
+    assertThat(call).isCompletedExceptionally();
+    assertThat(watcher.links).isEmpty();
   }
 
   @Test

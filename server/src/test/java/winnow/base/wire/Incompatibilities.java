@@ -171,6 +171,8 @@ final class Incompatibilities {
       String name = simple(written.name());
       if (read == null || (read.isRetired() && !written.isRetired() && to.sort() != Sort.RECORD)) {
         found.add(place + ", " + name + ", is gone");
+      } else if (writersLevel > 0 && read.since() > writersLevel) {
+        found.add(place + ", " + name + ", was released, so it must wait for no later level");
       } else if (!read.isRetired()) {
         compareLine(place, to.sort(), written, read);
       }

@@ -27,6 +27,9 @@ class SchemaTest {
   /** Begins the schema of a release. */
   private static final String LEVEL_LINE = "# Level ";
 
+  /** Only 0.6.0 sent these, and no node runs beside it. */
+  private static final String RETIRED = "message .*[.$](JudgedUpTo|AskCached) is gone";
+
   private static final List<Class<?>> CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("winnow").stream()
@@ -72,6 +75,7 @@ class SchemaTest {
       String first = release.getValue().lines().findFirst().orElseThrow();
       int level = Integer.parseInt(first.substring(LEVEL_LINE.length()));
       assertThat(Incompatibilities.since(schema, level, code.whole()))
+          .filteredOn(problem -> !problem.matches(RETIRED))
           .as("since %s", release.getKey())
           .isEmpty();
     }

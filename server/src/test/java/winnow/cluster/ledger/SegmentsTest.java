@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.base.wire.Codec;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 class SegmentsTest {
   private final SplittableRandom random = new SplittableRandom(1);

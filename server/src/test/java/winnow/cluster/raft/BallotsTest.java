@@ -20,6 +20,13 @@ import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.Settings;
 import winnow.base.net.NettyNetwork;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.Peers;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.restart.RecoveryPoint;
+import winnow.cluster.raft.restart.RestartNote;
 
 class BallotsTest {
   @Test
@@ -42,7 +49,7 @@ class BallotsTest {
               new RaftFolder(disk, root),
               new RestartNote(),
               incarnations,
-              () -> new Floor(0, LogEnd.EMPTY),
+              () -> new RecoveryPoint(0, LogEnd.EMPTY),
               () -> false);
 
       assertThat(counts(ballots, 5, 2, 20)).isTrue();

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Shortage;
+import winnow.cluster.raft.log.CommitMark;
 
 /** The ledger while the commit mark's file hangs or fails, and the log's files work. */
 @Timeout(180)

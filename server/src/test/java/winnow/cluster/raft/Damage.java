@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** What disks do to files. */
-final class Damage {
+public final class Damage {
   private Damage() {}
 
   /** Appends the start of a log entry whose write was cut short. */
@@ -14,7 +14,7 @@ final class Damage {
     Files.write(log, new byte[] {90, 8, 1, 16, 77, 26}, StandardOpenOption.APPEND);
   }
 
-  static void flipMiddle(Path file) throws IOException {
+  public static void flipMiddle(Path file) throws IOException {
     flip(file, (int) Files.size(file) / 2);
   }
 

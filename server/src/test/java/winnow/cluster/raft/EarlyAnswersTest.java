@@ -11,6 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.restart.LogClaim;
 
 class EarlyAnswersTest {
   @Test

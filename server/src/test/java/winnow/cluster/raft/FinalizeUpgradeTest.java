@@ -15,7 +15,13 @@ import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.ledger.Release;
 import winnow.cluster.ledger.ReleaseCommand.Announce;
 import winnow.cluster.ledger.ReleaseCommand.FinalizeUpgrade;
-import winnow.cluster.raft.membership.MemberAdmission;
+import winnow.cluster.raft.log.History;
+import winnow.cluster.raft.log.Image;
+import winnow.cluster.raft.log.Leadership;
+import winnow.cluster.raft.log.LedgerEntry;
+import winnow.cluster.raft.log.Lineage;
+import winnow.cluster.raft.log.Proposal;
+import winnow.cluster.raft.membership.Hello;
 
 class FinalizeUpgradeTest {
   private static final Release NEXT = new Release("next", Release.OWN.level() + 1);
@@ -66,9 +72,7 @@ class FinalizeUpgradeTest {
   @Test
   void anEmptyNodeOfAnEarlierLevelBecomesNoMember(@TempDir Path folder) {
     try (TestCluster cluster = new TestCluster(folder, 2)) {
-      var hello =
-          new MemberAdmission.Hello(
-              false, false, 7, TestNode.place(TestPorts.freeAddress(), ""), 0);
+      var hello = new Hello(false, false, 7, TestNode.place(TestPorts.freeAddress(), ""), 0);
 
       assertThatThrownBy(() -> cluster.node(1).call(cluster.node(0), hello))
           .hasMessageContaining("has been upgraded to level " + Release.OWN.level());

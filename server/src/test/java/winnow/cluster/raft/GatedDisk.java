@@ -7,7 +7,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskCalls;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
+import winnow.cluster.raft.log.CommitMark;
+import winnow.cluster.raft.log.RaftFolder;
 
 /**
  * A disk that passes a gate when the Raft log's files are looked for, as before each sync.
@@ -27,8 +30,8 @@ record GatedDisk(
   }
 
   @Override
-  public DiskFile create(String name) {
-    return real.create(name);
+  public DiskFile create(String name, DiskClaim claim) {
+    return real.create(name, claim);
   }
 
   @Override

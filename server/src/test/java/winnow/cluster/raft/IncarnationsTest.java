@@ -15,7 +15,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.LocalDisk;
-import winnow.cluster.raft.membership.Tenancy;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.IncarnationFile;
+import winnow.cluster.raft.membership.AddressClaim;
 
 /**
  * Some of three real voters hear of an incarnation, as from a copy that is out of the others'
@@ -110,7 +112,7 @@ class IncarnationsTest {
 
   @Test
   void anOutrankedCallerIsRefused() {
-    Tenancy.Caller caller = new Tenancy.Caller(first.link(), -1);
+    AddressClaim.Caller caller = new AddressClaim.Caller(first.link(), -1);
     RaftCall call =
         new RaftCall(
             caller, Incarnation.NONE, Incarnation.NONE, Map.of(), RaftCall.Kind.VOTE, new byte[0]);

@@ -10,6 +10,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.LocalDisk;
+import winnow.cluster.raft.log.CommitMark;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.log.Salvage;
 
 /** The end of a sole voter's log, on a real Ratis server. */
 class LastEntryTest {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.cluster.raft.log.RaftFolder;
 
 /** When a leader keeps its office and when it loses it, on real Ratis servers. */
 class LeadershipTest {

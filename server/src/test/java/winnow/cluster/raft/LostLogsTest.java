@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Settings;
+import winnow.cluster.raft.log.RaftFolder;
 
 /** Most voters have no log at all, and an operator goes on with the logs that are left. */
 @Timeout(240)

@@ -19,7 +19,7 @@ import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.OrderCommand;
 import winnow.cluster.ledger.OtherCopies;
 import winnow.cluster.ledger.Vouch;
-import winnow.cluster.raft.membership.MemberAdmission;
+import winnow.cluster.raft.membership.Hello;
 
 /** The founder holds rows, and comes back empty with every other node as a seed. */
 class ManySeedsTest {
@@ -42,7 +42,7 @@ class ManySeedsTest {
           .filter(node -> node.id() == 2)
           .forEach(oldest -> cluster.silentAddresses.add(oldest.link()));
       // Only calls between members are lost.
-      cluster.muteAll(MemberAdmission.Hello.class);
+      cluster.muteAll(Hello.class);
       replaceFounder(cluster);
 
       assertThat(reads).hasPositiveValue();

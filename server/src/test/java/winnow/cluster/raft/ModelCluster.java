@@ -19,6 +19,14 @@ import winnow.cluster.raft.ModelMachine.Entry;
 import winnow.cluster.raft.ModelMachine.Note;
 import winnow.cluster.raft.ModelMachine.Role;
 import winnow.cluster.raft.ModelMachine.Snapshot;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.log.Voters;
+import winnow.cluster.raft.restart.RecoveryPoint;
+import winnow.cluster.raft.restart.Survey;
+import winnow.cluster.raft.restart.SurveyRounds;
+import winnow.cluster.raft.restart.Witnesses;
 
 /**
  * One moment of a small Raft cluster whose restarts are decided by the real {@link Survey}.
@@ -41,7 +49,8 @@ final class ModelCluster implements Cloneable {
     SUCCESSOR_NOT_ANNOUNCED,
     ANSWERS_NEVER_AGE,
     ANSWERS_UNDER_WAY_COUNT,
-    NOBODY_IS_FENCED
+    NOBODY_IS_FENCED,
+    SPARES_ONE_MORE
   }
 
   /**
@@ -58,6 +67,7 @@ final class ModelCluster implements Cloneable {
    *     more histories.
    * @param rounds whether answers pass through the real {@link SurveyRounds}. They may then be long
    *     under way, and a member may be given up or lose its address, even while it runs.
+   * @param spare how many voters each survey may do without on its own. F is that much lower.
    */
   record Scenario(
       List<Voters> voters,
@@ -69,7 +79,8 @@ final class ModelCluster implements Cloneable {
       int entries,
       Flaw flaw,
       int saved,
-      boolean rounds) {
+      boolean rounds,
+      int spare) {
     Scenario(
         List<Voters> voters,
         int mortals,
@@ -79,26 +90,66 @@ final class ModelCluster implements Cloneable {
         int terms,
         int entries,
         Flaw flaw) {
-      this(voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, 0, false);
+      this(voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, 0, false, 0);
     }
 
     Scenario saving(int members) {
       return new Scenario(
-          voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, members, rounds);
+          voters,
+          mortals,
+          movers,
+          firstCandidate,
+          starts,
+          terms,
+          entries,
+          flaw,
+          members,
+          rounds,
+          spare);
     }
 
     Scenario with(Flaw other) {
       return new Scenario(
-          voters, mortals, movers, firstCandidate, starts, terms, entries, other, saved, rounds);
+          voters,
+          mortals,
+          movers,
+          firstCandidate,
+          starts,
+          terms,
+          entries,
+          other,
+          saved,
+          rounds,
+          spare);
     }
 
     Scenario inRounds() {
       return new Scenario(
-          voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, saved, true);
+          voters,
+          mortals,
+          movers,
+          firstCandidate,
+          starts,
+          terms,
+          entries,
+          flaw,
+          saved,
+          true,
+          spare);
+    }
+
+    Scenario sparing(int most) {
+      return new Scenario(
+          voters, mortals, movers, firstCandidate, starts, terms, entries, flaw, saved, true, most);
+    }
+
+    int tolerance() {
+      return (voters.getFirst().current().size() - 1) / 2 - spare;
     }
 
     Set<Deed> deeds() {
-      return rounds ? EnumSet.allOf(Deed.class) : EnumSet.range(Deed.DIES, Deed.GETS_A_LATE_APPEND);
+      return EnumSet.range(
+          Deed.DIES, spare > 0 ? Deed.SPARES : rounds ? Deed.IS_ELECTED : Deed.GETS_A_LATE_APPEND);
     }
   }
 
@@ -130,7 +181,8 @@ final class ModelCluster implements Cloneable {
     GETS_THE_ANSWER_OF,
     GIVES_UP,
     FINDS_AN_EMPTY_NODE_FOR,
-    IS_ELECTED
+    IS_ELECTED,
+    SPARES
   }
 
   /** The machines are given by position. */
@@ -282,6 +334,7 @@ final class ModelCluster implements Cloneable {
               && it.member != other.member
               && !it.surveyor.takesForGone(other.member)
               && mayBeRestored(other);
+      case SPARES -> it.surveyor != null && it.surveyor.survey().absent().contains(other.member);
       case GETS_THE_VOTE_OF ->
           it.role == Role.CANDIDATE
               && heeds(other, it)
@@ -325,8 +378,7 @@ final class ModelCluster implements Cloneable {
 
   /** A member whose folder goes back or runs twice, or that is taken for gone, is one of the F. */
   private boolean mayBeRestored(ModelMachine it) {
-    int voters = scenario.voters().getFirst().current().size();
-    return 2 * Integer.bitCount(restoredMembers | goneMembers | 1 << it.member) < voters;
+    return Integer.bitCount(restoredMembers | goneMembers | 1 << it.member) <= scenario.tolerance();
   }
 
   private Voters votersOf(ModelMachine it) {
@@ -404,7 +456,7 @@ final class ModelCluster implements Cloneable {
       case STARTS_WITH_THE_FOLDER_OF -> move(other.role == Role.DOWN ? other : restored(other), it);
       case HEARS -> hear(it, other);
       case FINDS_ITS_FLOOR -> run(it, survey(it).floor(-1, false).orElseThrow());
-      case TRUSTS_ITS_NOTE -> run(it, new Floor(it.term, it.end()));
+      case TRUSTS_ITS_NOTE -> run(it, new RecoveryPoint(it.term, it.end()));
       case STANDS -> {
         it.follow(it.term + 1);
         it.role = Role.CANDIDATE;
@@ -430,6 +482,7 @@ final class ModelCluster implements Cloneable {
       case GIVES_UP -> it.surveyor = it.surveyor.givingUp(gone(other));
       case FINDS_AN_EMPTY_NODE_FOR -> it.surveyor = it.surveyor.findingEmptied(gone(other));
       case IS_ELECTED -> elect(it);
+      case SPARES -> it.surveyor = it.surveyor.tiredOf(other.member);
     }
   }
 
@@ -462,7 +515,7 @@ final class ModelCluster implements Cloneable {
 
   private void beginSurvey(ModelMachine it) {
     if (scenario.rounds()) {
-      it.surveyor = new ModelSurveyor(it.member, it.status(scenario.voters()), scenario.flaw());
+      it.surveyor = new ModelSurveyor(it.member, it.status(scenario.voters()), scenario);
     }
   }
 
@@ -561,7 +614,7 @@ final class ModelCluster implements Cloneable {
     it.answers = with(it.answers, other.member, answer);
   }
 
-  private void run(ModelMachine it, Floor floor) {
+  private void run(ModelMachine it, RecoveryPoint floor) {
     boolean succeeds = it.noted && !it.telling;
     it.answers = Map.of();
     it.surveyor = null;

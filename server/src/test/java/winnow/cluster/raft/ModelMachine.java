@@ -5,7 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import winnow.cluster.raft.LogStatus.Trust;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.log.LogStatus.Trust;
+import winnow.cluster.raft.log.Voters;
+import winnow.cluster.raft.restart.SurveyRounds;
+import winnow.cluster.raft.restart.Witnesses;
 
 /** One machine of a {@link ModelCluster}: a voter's folder, its restart note and its process. */
 final class ModelMachine implements Cloneable {

@@ -9,6 +9,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import winnow.cluster.raft.ModelCluster.Flaw;
+import winnow.cluster.raft.ModelCluster.Scenario;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.restart.LogClaim;
+import winnow.cluster.raft.restart.Survey;
+import winnow.cluster.raft.restart.SurveyRounds;
 
 /**
  * Drives the real {@link SurveyRounds} and {@link Incarnations} for a {@link ModelMachine}, as
@@ -19,6 +26,7 @@ final class ModelSurveyor {
 
   private final int self;
   private final LogStatus own;
+  private final Scenario scenario;
   private final Flaw flaw;
   private final List<Consumer<ModelSurveyor>> events;
   private final Incarnations incarnations;
@@ -28,14 +36,16 @@ final class ModelSurveyor {
   private final Set<Integer> replaced = new HashSet<>();
   private final Set<Integer> givenUp = new HashSet<>();
 
-  ModelSurveyor(int self, LogStatus own, Flaw flaw) {
-    this(self, own, flaw, List.of());
+  ModelSurveyor(int self, LogStatus own, Scenario scenario) {
+    this(self, own, scenario, List.of());
   }
 
-  private ModelSurveyor(int self, LogStatus own, Flaw flaw, List<Consumer<ModelSurveyor>> events) {
+  private ModelSurveyor(
+      int self, LogStatus own, Scenario scenario, List<Consumer<ModelSurveyor>> events) {
     this.self = self;
     this.own = own;
-    this.flaw = flaw;
+    this.scenario = scenario;
+    flaw = scenario.flaw();
     this.events = events;
     incarnations = new Incarnations(self);
     rounds = new SurveyRounds(new Survey(self, own), incarnations);
@@ -81,6 +91,20 @@ final class ModelSurveyor {
     return after(it -> it.givenUp.add(member));
   }
 
+  /** A question to the member has timed out, and so has the wait before any voter is spared. */
+  ModelSurveyor tiredOf(int member) {
+    return after(
+        it -> {
+          it.rounds.unanswered(member);
+          it.rounds.spare(it.spare());
+        });
+  }
+
+  private int spare() {
+    int tolerance = scenario.tolerance() - (flaw == Flaw.SPARES_ONE_MORE ? 1 : 0);
+    return survey().spare(own.voters().current(), tolerance);
+  }
+
   ModelSurveyor findingEmptied(int member) {
     return after(it -> it.replaced.add(member));
   }
@@ -94,10 +118,11 @@ final class ModelSurveyor {
 
   private ModelSurveyor after(Consumer<ModelSurveyor> event) {
     Stream<Consumer<ModelSurveyor>> last = Stream.of(event.andThen(ModelSurveyor::review));
-    return new ModelSurveyor(self, own, flaw, Stream.concat(events.stream(), last).toList());
+    return new ModelSurveyor(self, own, scenario, Stream.concat(events.stream(), last).toList());
   }
 
   private void review() {
+    rounds.limitSpared(spare());
     rounds.review(own.voters().current(), replaced, givenUp::contains);
     if (flaw == Flaw.ANSWERS_NEVER_AGE) {
       received.forEach((member, claim) -> rounds.answered(member, claim, rounds.round()));

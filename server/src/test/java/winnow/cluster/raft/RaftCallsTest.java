@@ -40,7 +40,18 @@ import winnow.base.host.Machine;
 import winnow.base.host.Settings;
 import winnow.base.net.NettyNetwork;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.raft.membership.Tenancy;
+import winnow.cluster.raft.log.Image;
+import winnow.cluster.raft.log.Incarnations;
+import winnow.cluster.raft.log.LedgerEntry;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.Peers;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.log.Salvage;
+import winnow.cluster.raft.log.Snapshots;
+import winnow.cluster.raft.log.Voters;
+import winnow.cluster.raft.membership.AddressClaim;
+import winnow.cluster.raft.restart.RecoveryPoint;
+import winnow.cluster.raft.restart.RestartNote;
 
 /** One real Ratis server, whose leaders the test plays. Its voters must be those of its log. */
 class RaftCallsTest {
@@ -55,7 +66,7 @@ class RaftCallsTest {
   private RatisServer server;
   private long calls;
   private boolean belowFloor;
-  private volatile Floor floor = new Floor(0, LogEnd.EMPTY);
+  private volatile RecoveryPoint floor = new RecoveryPoint(0, LogEnd.EMPTY);
 
   @BeforeEach
   void start() throws IOException {
@@ -210,7 +221,7 @@ class RaftCallsTest {
 
   @Test
   void aVoterBacksNoCandidateBelowItsFloor() throws IOException {
-    floor = new Floor(1, new LogEnd(1, 9));
+    floor = new RecoveryPoint(1, new LogEnd(1, 9));
 
     assertThatThrownBy(() -> votesFor(2, new LogEnd(1, 8))).hasMessageContaining("floor");
     assertThat(votesFor(3, new LogEnd(1, 9))).isTrue();
@@ -264,7 +275,7 @@ class RaftCallsTest {
             host,
             Runnable::run,
             1,
-            () -> new Tenancy.Caller("", -1),
+            () -> new AddressClaim.Caller("", -1),
             ballots,
             machine,
             known,

@@ -39,6 +39,7 @@ import winnow.cluster.ledger.OrderCommand.Numbering;
 import winnow.cluster.ledger.OrderCommand.Step;
 import winnow.cluster.ledger.ShardCommand;
 import winnow.cluster.ledger.WatermarkObservation;
+import winnow.cluster.raft.log.RaftFolder;
 import winnow.cluster.raft.relay.Proposer;
 import winnow.cluster.raft.relay.RelayTree;
 
@@ -57,7 +58,7 @@ class RaftLedgerTest {
       TestNode leader = cluster.leader();
       LedgerState state = leader.ledger().state();
       assertThat(cluster.nodes.stream().filter(node -> !node.files("raft-meta").isEmpty()))
-          .hasSize(3);
+          .hasSize(7);
 
       RelayTree tree = new RelayTree(state.cluster(), new Settings(relayed));
       TestNode leaf =

@@ -19,9 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.restart.LogClaim;
 
 /** One of three real voters restarts while another is away. */
-class RestartNoteTest {
+public class RestartNoteTest {
   private TestCluster cluster;
   private TestNode leader;
   private TestNode follower;

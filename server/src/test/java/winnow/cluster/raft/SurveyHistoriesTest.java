@@ -1,8 +1,10 @@
 package winnow.cluster.raft;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +20,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.StatedLimit;
-import winnow.cluster.raft.LogStatus.Trust;
 import winnow.cluster.raft.ModelCluster.Flaw;
 import winnow.cluster.raft.ModelCluster.Scenario;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.log.LogStatus.Trust;
+import winnow.cluster.raft.log.Voters;
+import winnow.cluster.raft.restart.RecoveryPoint;
+import winnow.cluster.raft.restart.RestartNote;
+import winnow.cluster.raft.restart.Survey;
+import winnow.cluster.raft.restart.SurveyRounds;
 
 /**
  * Tries every order of stops, restores of up to F disks, surveys with any answers, and the commit
@@ -333,6 +342,62 @@ class SurveyHistoriesTest {
     }
   }
 
+  /** Five voters with an F of 1. Each survey may do without a different one, even if it runs. */
+  @Nested
+  class WithASpareVoter {
+    private static final Scenario FIVE =
+        new Scenario(WithRestartNotes.FIVE, 5, 0, 1, 6, 3, 1, Flaw.NONE).sparing(1);
+    private static final String THREE_RESTART =
+        """
+        1 dies; 1 loses its last entry; 1 starts;
+        3 dies; 3 reboots; 3 starts; 4 dies; 4 reboots; 4 starts;
+        """;
+    private static final String COMMITTED = "5 adds an entry; 5 appends to 1; 5 appends to 2;";
+    private static final String UNDER_WAY = "5 adds an entry; 5 appends to 1;";
+
+    /** The answers are gathered twice, since each restart makes the earlier ones too old. */
+    private static String withoutFive(int asker, int... others) {
+      String answers =
+          Arrays.stream(others).mapToObj(id -> asker + " hears " + id + ";").collect(joining());
+      return answers + asker + " spares 5;" + answers + answers;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {COMMITTED, UNDER_WAY})
+    void noRandomHistoryLosesAnEntry(String entry) {
+      String restarts = entry + THREE_RESTART;
+      String spared = restarts + withoutFive(1, 2, 3, 4);
+      for (String opening : List.of(restarts, spared, spared + withoutFive(3, 1, 2, 4))) {
+        assertThat(ModelSearch.random(FIVE, opening, 150, 60)).isEmpty();
+      }
+    }
+
+    @Test
+    void theOthersElectALeaderWithoutIt() {
+      String history =
+          withoutFive(1, 2, 3, 4)
+              + withoutFive(3, 1, 2, 4)
+              + "1 finds its floor; 3 finds its floor; 2 is elected; 2 appends to 1";
+
+      assertThat(ModelSearch.replay(FIVE, COMMITTED + THREE_RESTART + history)).isEmpty();
+    }
+
+    @Test
+    void sparingOneMoreWouldLoseAnEntry() {
+      String history =
+          COMMITTED
+              + THREE_RESTART
+              + withoutFive(1, 3, 4)
+              + withoutFive(3, 1, 4)
+              + withoutFive(4, 1, 3)
+              + "1 finds its floor; 3 finds its floor; 4 finds its floor; 3 is elected";
+
+      assertThat(ModelSearch.replay(FIVE.with(Flaw.SPARES_ONE_MORE), history))
+          .contains(WithRestartNotes.LOSS);
+      assertThat(ModelSearch.replay(FIVE, history)).contains("impossible: 1 finds its floor");
+    }
+  }
+
   private Optional<String> shortestLoss(int voters, Notes kind) {
     size = voters;
     notes = kind;
@@ -396,7 +461,7 @@ class SurveyHistoriesTest {
         continue;
       }
       boolean noted = voter == AUTHOR && now.note != NO_NOTE && has(answering, KEEPER);
-      Optional<Floor> floor = survey(now, voter, answering, noted).floor(-1, false);
+      Optional<RecoveryPoint> floor = survey(now, voter, answering, noted).floor(-1, false);
       if (floor.isPresent()) {
         String step = voter + " starts and hears " + name(answering);
         if (now.committed && floor.get().end().index() == 0) {

@@ -10,21 +10,25 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import winnow.cluster.raft.LogStatus.Trust;
+import winnow.cluster.raft.log.LogEnd;
+import winnow.cluster.raft.log.LogStatus;
+import winnow.cluster.raft.log.LogStatus.Trust;
+import winnow.cluster.raft.log.Voters;
+import winnow.cluster.raft.restart.Survey;
 
 /**
  * Stops a change of voters at every point that the logs can be in, and sets any F of them back.
  *
- * <p>Entry 0 is the old voters, entry 2 the joint configuration and entry 4 the new voters. An
- * ordinary entry follows each. A leader's own disk may lag like any other.
+ * <p>Entry 0 is the old voters, entry 2 the atomic write configuration and entry 4 the new voters.
+ * An ordinary entry follows each. A leader's own disk may lag like any other.
  */
 class SurveyOfChangeTest {
-  private static final int JOINT = 2;
+  private static final int ATOMIC_WRITE = 2;
   private static final int SETTLED = 4;
   private static final int LAST = 5;
 
   private Voters old;
-  private Voters joint;
+  private Voters atomicWrite;
   private Voters settled;
 
   /** A member that is emptied before the change, or 0. */
@@ -59,13 +63,13 @@ class SurveyOfChangeTest {
     change(from, to);
     int[] cases = {0};
     eachStop(
-        new int[joint.all().size() + 1],
+        new int[atomicWrite.all().size() + 1],
         1,
         ends -> {
-          for (int self : joint.all()) {
-            for (int lost : joint.all()) {
+          for (int self : atomicWrite.all()) {
+            for (int lost : atomicWrite.all()) {
               Survey survey = new Survey(self, status(ends[self]));
-              joint.all().stream()
+              atomicWrite.all().stream()
                   .filter(id -> id != lost)
                   .forEach(id -> survey.add(id, status(ends[id])));
               survey.giveUpOn(lost);
@@ -99,11 +103,11 @@ class SurveyOfChangeTest {
   private void change(String from, String to) {
     old = Voters.of(ids(from));
     settled = Voters.of(ids(to));
-    joint = new Voters(settled.current(), old.current());
+    atomicWrite = new Voters(settled.current(), old.current());
   }
 
   private LogStatus status(int end) {
-    Voters known = end < JOINT ? old : end < SETTLED ? joint : settled;
+    Voters known = end < ATOMIC_WRITE ? old : end < SETTLED ? atomicWrite : settled;
     return end < 0 ? LogStatus.EMPTY : new LogStatus(1, new LogEnd(1, end), known, Trust.UNCHECKED);
   }
 
@@ -112,10 +116,10 @@ class SurveyOfChangeTest {
     int tolerance = (Math.min(from.length(), to.length()) - 1) / 2;
     int[] cases = {0};
     eachStop(
-        new int[joint.all().size() + 1],
+        new int[atomicWrite.all().size() + 1],
         1,
         ends -> {
-          if (ends[emptied] >= JOINT) {
+          if (ends[emptied] >= ATOMIC_WRITE) {
             return;
           }
           int committed = committed(ends);
@@ -136,7 +140,7 @@ class SurveyOfChangeTest {
   private void check(int[] ends, int committed, boolean reachable) {
     Survey survey = new Survey(1, LogStatus.EMPTY);
     List<Integer> leaders = new ArrayList<>();
-    for (int id : joint.all()) {
+    for (int id : atomicWrite.all()) {
       LogStatus status = status(ends[id]);
       survey.add(id, status);
       if (status.voters().current().contains(id)) {
@@ -146,7 +150,7 @@ class SurveyOfChangeTest {
     Optional<Long> floor = survey.floor(0, false).map(found -> found.end().index());
     boolean wrong =
         floor.isEmpty()
-            ? joint.all().stream().allMatch(id -> id == emptied || ends[id] >= 0)
+            ? atomicWrite.all().stream().allMatch(id -> id == emptied || ends[id] >= 0)
             : floor.get() < committed
                 || (reachable && leaders.stream().noneMatch(end -> end >= floor.get()));
     if (wrong) {
@@ -163,24 +167,25 @@ class SurveyOfChangeTest {
     for (int index = 1; index <= LAST; index++) {
       int entry = index;
       boolean bySettled =
-          isJointCommitted(ends)
+          isAtomicWriteCommitted(ends)
               && settled.hasMajority(id -> ends[id] >= entry)
               && (entry >= SETTLED || old.all().stream().anyMatch(id -> ends[id] >= entry));
-      if (bySettled || (entry < JOINT ? old : joint).hasMajority(id -> ends[id] >= entry)) {
+      if (bySettled
+          || (entry < ATOMIC_WRITE ? old : atomicWrite).hasMajority(id -> ends[id] >= entry)) {
         committed = entry;
       }
     }
     return committed;
   }
 
-  private boolean isJointCommitted(int[] ends) {
-    return joint.hasMajority(id -> ends[id] >= JOINT);
+  private boolean isAtomicWriteCommitted(int[] ends) {
+    return atomicWrite.hasMajority(id -> ends[id] >= ATOMIC_WRITE);
   }
 
   /** Members that play the same part are alike, so their logs are taken in one order only. */
   private void eachStop(int[] ends, int id, Consumer<int[]> then) {
     if (id == ends.length) {
-      if (isJointCommitted(ends) || Arrays.stream(ends).allMatch(end -> end < SETTLED)) {
+      if (isAtomicWriteCommitted(ends) || Arrays.stream(ends).allMatch(end -> end < SETTLED)) {
         then.accept(ends);
       }
       return;

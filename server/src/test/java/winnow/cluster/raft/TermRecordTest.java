@@ -12,6 +12,8 @@ import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.cluster.raft.log.RaftFolder;
+import winnow.cluster.raft.restart.LogClaim;
 
 /**
  * A named pipe stands in the place of Ratis's draft of its term. Writing it waits for a reader, as

@@ -21,12 +21,13 @@ import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.ShardCommand;
+import winnow.cluster.overlay.SpareVoters;
 
 /** Real ledgers on loopback, with cuts between them. */
 public final class TestCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  final List<TestNode> nodes = new CopyOnWriteArrayList<>();
+  public final List<TestNode> nodes = new CopyOnWriteArrayList<>();
   final List<Throwable> broken = new CopyOnWriteArrayList<>();
   volatile Settings settings;
 
@@ -60,7 +61,12 @@ public final class TestCluster implements AutoCloseable {
       add("");
     }
     nodes.forEach(TestNode::ledger);
-    awaitState(node(0), s -> s.cluster().active().size() == size && s.cluster().hasItsVoters());
+    awaitState(
+        node(0),
+        s ->
+            s.cluster().active().size() == size
+                && s.cluster().hasItsVoters()
+                && s.cluster().voters().size() >= SpareVoters.wantedVoters(s.cluster()));
   }
 
   TestCluster(Path folder, int size) {
@@ -83,7 +89,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** A node that a majority backs as leader. */
-  TestNode leader() {
+  public TestNode leader() {
     TestNode[] found = new TestNode[1];
     await(
         "a leader",
@@ -96,7 +102,7 @@ public final class TestCluster implements AutoCloseable {
     return found[0];
   }
 
-  List<TestNode> others(TestNode... excepted) {
+  public List<TestNode> others(TestNode... excepted) {
     return nodes.stream().filter(node -> !List.of(excepted).contains(node)).toList();
   }
 
@@ -104,11 +110,11 @@ public final class TestCluster implements AutoCloseable {
     return cut.test(from, to);
   }
 
-  void cut(BiPredicate<Integer, Integer> fromTo) {
+  public void cut(BiPredicate<Integer, Integer> fromTo) {
     cut = fromTo;
   }
 
-  void isolate(TestNode node) {
+  public void isolate(TestNode node) {
     int id = node.id();
     cut((from, to) -> from == id || to == id);
   }
@@ -118,7 +124,7 @@ public final class TestCluster implements AutoCloseable {
     muted = (from, message) -> from == member && kind.isInstance(message);
   }
 
-  void muteAll(Class<? extends Message> kind) {
+  public void muteAll(Class<? extends Message> kind) {
     muted = (_, message) -> kind.isInstance(message);
   }
 
@@ -130,7 +136,7 @@ public final class TestCluster implements AutoCloseable {
     return muted.test(from, message);
   }
 
-  void heal() {
+  public void heal() {
     muted = (_, _) -> false;
     cut((_, _) -> false);
   }
@@ -165,7 +171,7 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  static LedgerState awaitState(TestNode node, Predicate<LedgerState> test) {
+  public static LedgerState awaitState(TestNode node, Predicate<LedgerState> test) {
     return WinnowException.await(node.ledger().await(test, PATIENCE.toMillis()));
   }
 

@@ -33,16 +33,22 @@ import winnow.base.host.Request;
 import winnow.base.net.NettyNetwork;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.raft.log.NodePaths;
+import winnow.cluster.raft.log.RaftFolder;
 import winnow.cluster.raft.membership.NodeIdentity;
 import winnow.cluster.raft.membership.Occupant;
 import winnow.cluster.raft.membership.VoterRecord;
+import winnow.cluster.raft.restart.Absentees;
+import winnow.cluster.raft.restart.LogClaim;
+import winnow.cluster.raft.restart.NoteFile;
+import winnow.cluster.raft.restart.RestartNote;
 import winnow.node.Activation;
 
 /** One node of a {@link TestCluster}: a real ledger, disk and socket, in the test's process. */
 public final class TestNode {
   record Stall() implements Request<Boolean> {}
 
-  final Path folder;
+  public final Path folder;
   final DiskCalls diskCalls = new DiskCalls();
   private final TestCluster cluster;
   private int boots;
@@ -69,7 +75,7 @@ public final class TestNode {
   /**
    * Holds up every sync of the Raft log until the result is completed, and fails it if that fails.
    */
-  CompletableFuture<Void> stallDisk() {
+  public CompletableFuture<Void> stallDisk() {
     gate = new CompletableFuture<>();
     return gate;
   }
@@ -80,7 +86,7 @@ public final class TestNode {
   }
 
   /** Runs this before each write of the commit mark, also after a restart. */
-  void beforeMarks(Runnable action) {
+  public void beforeMarks(Runnable action) {
     beforeMark = action;
   }
 
@@ -103,11 +109,11 @@ public final class TestNode {
     return hitGate;
   }
 
-  String link() {
+  public String link() {
     return link;
   }
 
-  void setCutOff(boolean cutOff) {
+  public void setCutOff(boolean cutOff) {
     cuts.setCutOff(cutOff);
   }
 
@@ -196,13 +202,13 @@ public final class TestNode {
   }
 
   /** Stops it as a power cut does, which takes its restart note. */
-  void powerOff() {
+  public void powerOff() {
     stop();
     boots++;
   }
 
   /** Of a stopped node's folder, and its machine's memory. */
-  Runnable snapshotMachine() {
+  public Runnable snapshotMachine() {
     Path disk = backUp();
     int boot = boots;
     byte[] noted = assertDoesNotThrow(this::readNote);
@@ -223,7 +229,7 @@ public final class TestNode {
   }
 
   /** Those that its restart note names, also while it runs. None while that is being written. */
-  List<Integer> witnesses() {
+  public List<Integer> witnesses() {
     try (DataInputStream in = new DataInputStream(Files.newInputStream(note()))) {
       in.skipNBytes(Long.BYTES);
       return RestartNote.FORMAT.open(in.readNBytes(in.readInt())).witnesses().members();
@@ -256,7 +262,7 @@ public final class TestNode {
     return TestCluster.retry(() -> network.call(link, new LogClaim.Ask(), 5000));
   }
 
-  Path note() {
+  public Path note() {
     try (Stream<Path> files = Files.walk(memory())) {
       return files.filter(Files::isRegularFile).findFirst().orElseThrow();
     } catch (IOException failure) {
@@ -276,7 +282,7 @@ public final class TestNode {
     return new Member.Place("sql", link, "http", zone);
   }
 
-  boolean serves() {
+  public boolean serves() {
     CompletableFuture<RaftLedger> now = ledger;
     return now != null && now.isDone() && !now.isCompletedExceptionally();
   }
@@ -286,12 +292,12 @@ public final class TestNode {
   }
 
   /** As an operator would, through this node. With no names it only asks. */
-  Absentees giveUp(String... names) {
+  public Absentees giveUp(String... names) {
     return TestCluster.retry(() -> network.call(link, new Absentees.GiveUp(List.of(names)), 5000));
   }
 
   /** Passes every cut. */
-  <R> R call(TestNode to, Request<R> request) {
+  public <R> R call(TestNode to, Request<R> request) {
     return network.call(to.member(), request, 5000).join();
   }
 
@@ -309,7 +315,7 @@ public final class TestNode {
   }
 
   /** The names of those whom this node waits for. */
-  List<String> awaited() {
+  public List<String> awaited() {
     return giveUp().absent().stream().map(Absentees.Absentee::name).toList();
   }
 
@@ -321,11 +327,11 @@ public final class TestNode {
         .join();
   }
 
-  boolean leads() {
+  public boolean leads() {
     return ledger().leads();
   }
 
-  boolean isCurrent() {
+  public boolean isCurrent() {
     return machine.meters().get("winnow.ledger.current").gauge().value() == 1;
   }
 
@@ -333,12 +339,12 @@ public final class TestNode {
     return isCurrent() && files("raft.incomplete").isEmpty() && !files("raft-meta.conf").isEmpty();
   }
 
-  int knownMembers() {
+  public int knownMembers() {
     return NodeIdentity.load(new LocalDisk(folder)).cluster().members().size();
   }
 
   /** Keeps the thread that carries this node's consensus busy, and returns once it is free. */
-  void stallLinks(TestNode caller, long millis) {
+  public void stallLinks(TestNode caller, long millis) {
     network.serve(
         Stall.class,
         Runnable::run,
@@ -354,16 +360,16 @@ public final class TestNode {
         machine.meters().get("winnow.link.sent.bytes").tag("kind", kind).counter().count();
   }
 
-  Patience patience() {
+  public Patience patience() {
     return machine.patience();
   }
 
-  int id() {
+  public int id() {
     return NodeIdentity.load(new LocalDisk(folder)).member();
   }
 
   /** The network goes first, so that the others see a crash. */
-  void stop() {
+  public void stop() {
     if (ledger == null) {
       return;
     }
@@ -394,13 +400,13 @@ public final class TestNode {
     papers.saveWithSpare(disk);
   }
 
-  Path backUp() {
+  public Path backUp() {
     Path copy = folder.resolveSibling(folder.getFileName() + "-copy-" + UUID.randomUUID());
     copy(folder, copy);
     return copy;
   }
 
-  void restore(Path copy) {
+  public void restore(Path copy) {
     wipe();
     copy(copy, folder);
   }

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.TestPorts;
 import winnow.base.net.Addresses;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.LogEnd;
 
 /** One member's folder at two addresses, on real Ratis servers. */
 class TwoCopiesTest {

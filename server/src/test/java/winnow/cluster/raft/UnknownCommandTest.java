@@ -19,6 +19,8 @@ import winnow.base.host.Machine;
 import winnow.base.host.Network;
 import winnow.base.host.Patience;
 import winnow.base.host.Settings;
+import winnow.cluster.raft.log.History;
+import winnow.cluster.raft.log.Proposal;
 import winnow.cluster.raft.relay.ImageTransfer;
 import winnow.cluster.raft.relay.Proposer;
 
@@ -68,7 +70,7 @@ class UnknownCommandTest {
       assertThat(stopped)
           .succeedsWithin(Duration.ofSeconds(10))
           .asString()
-          .contains("number 900 of cluster.raft.Image");
+          .contains("number 900 of cluster.raft.log.Image");
     }
   }
 }

@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.restart.LogClaim;
 
 /** A voter that has started from its restart note votes only once its witnesses can tell. */
 class UsedNoteTest {

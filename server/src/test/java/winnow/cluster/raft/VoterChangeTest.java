@@ -29,6 +29,8 @@ import winnow.base.host.Message;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.MemberCommand;
+import winnow.cluster.raft.log.Peers;
+import winnow.cluster.raft.log.Voters;
 
 /** Elections, stops and old disks in the middle of a change of voters, on real Ratis servers. */
 class VoterChangeTest {

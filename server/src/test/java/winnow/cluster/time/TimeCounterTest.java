@@ -10,12 +10,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
-import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Release;
-import winnow.cluster.ledger.ReleaseCommand;
 import winnow.cluster.ledger.Replica;
 import winnow.cluster.ledger.RestorationCommand;
 
@@ -23,7 +20,6 @@ import winnow.cluster.ledger.RestorationCommand;
 class TimeCounterTest implements Ledger {
   private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
   private static final int OTHER = 2;
-  private static final Release WITHOUT_A_COUNT = new Release("0.6.0", ClusterLevel.FIRST);
 
   private LedgerState state = LedgerState.EMPTY;
   private int leader = self();
@@ -37,30 +33,6 @@ class TimeCounterTest implements Ledger {
   @Test
   void theFirstLeaderAfterAStopDoesNot() {
     assertThat(stoppedMillisOnceElectedAfter(Network.NOBODY)).isEqualTo(YEAR_MILLIS);
-  }
-
-  @Test
-  void theTimeUnderALeaderThatDoesNotCountIsLikeAStop() {
-    announce(WITHOUT_A_COUNT);
-    assertThat(stoppedMillisOnceElectedAfter(OTHER)).isEqualTo(YEAR_MILLIS);
-  }
-
-  @Test
-  void itIsNotOnceThatLeaderHasBeenUpgraded() {
-    announce(WITHOUT_A_COUNT);
-    announce(Release.OWN);
-    assertThat(stoppedMillisOnceElectedAfter(OTHER)).isZero();
-  }
-
-  @Test
-  void norForANodeThatHasCarriedTheCountThroughIt() {
-    TimeCounter counter = counter();
-    counter.advance(0);
-    announce(WITHOUT_A_COUNT);
-    leader = OTHER;
-    counter.follow();
-    leader = self();
-    assertThat(stoppedMillisOfAJump(counter)).isZero();
   }
 
   @Test
@@ -101,10 +73,6 @@ class TimeCounterTest implements Ledger {
     state = new RestorationCommand.Begin("backup").apply(state);
     state = new RestorationCommand.Finish("backup", 0, 0, 100).apply(state);
     assertThat(stoppedMillisOnceElectedAfter(OTHER)).isZero();
-  }
-
-  private void announce(Release ofOther) {
-    state = new ReleaseCommand.Announce(OTHER, ofOther).apply(state);
   }
 
   private long stoppedMillisOnceElectedAfter(int earlierLeader) {

@@ -17,7 +17,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.Target;
-import winnow.door.session.definition.Subscription;
+import winnow.door.definition.Subscription;
 
 class SemicolonMessagesTest {
   private static final Table TABLE =
@@ -59,7 +59,7 @@ class SemicolonMessagesTest {
     KafkaMessage message = new KafkaMessage(0, 0, 0, null, value.getBytes(UTF_8), null, "", "");
     int count = 0;
     try (Batches read =
-        rows.read(List.of(message), new Target("COPY", TABLE, rows.columns()), ZoneOffset.UTC)) {
+        rows.read(List.of(message), new Target("COPY", TABLE, List.of()), ZoneOffset.UTC)) {
       for (Batch batch = read.next(); batch != null; batch = read.next()) {
         count += batch.rows();
       }

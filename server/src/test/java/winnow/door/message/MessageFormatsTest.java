@@ -545,6 +545,22 @@ class MessageFormatsTest {
         "error: over 10000000 values");
   }
 
+  @ParameterizedTest
+  @CsvSource({"18.75, 127, 18.75", "-40, 127, -40.00", "1200, -2, 1200.00", "0.125, 127, error"})
+  void anAvroDecimalMayHaveAScaleBeyondItsPrecision(String amount, int scale, String stored)
+      throws IOException {
+    String schema =
+        """
+        {"type": "record", "name": "Row", "fields": [{"name": "trade_id", "type": "long"},
+          {"name": "amount", "type": {"type": "bytes", "logicalType": "decimal", "precision": 64, "scale": %d}}]}"""
+            .formatted(scale);
+    byte[] unscaled = new BigDecimal(amount).setScale(scale).unscaledValue().toByteArray();
+    String digits = HexFormat.of().withPrefix("\\u00").formatHex(unscaled);
+    byte[] message = Samples.avro(schema, "{\"trade_id\": 1, \"amount\": \"" + digits + "\"}");
+    assertThat(read("format:avro", schema, message))
+        .startsWith(stored.equals("error") ? stored : "1," + stored);
+  }
+
   private static byte[] avroTrade(String id, String amount, long nanos) throws IOException {
     String digits =
         HexFormat.of()

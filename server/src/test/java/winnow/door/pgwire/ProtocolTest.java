@@ -7,6 +7,7 @@ import static winnow.door.session.Jdbc.copy;
 import static winnow.door.session.Jdbc.refused;
 import static winnow.door.session.Jdbc.run;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
@@ -167,7 +168,14 @@ class ProtocolTest {
   @Test
   void limitsAreRefusedBeforeTheInputIsRead() throws Exception {
     start(Map.of("client.max_connections", "2"));
-    try (RawClient client = client()) {
+    try (RawClient client = client();
+        Closer admins = Closer.create()) {
+      client.send(RawClient.message('Q', "CREATE ROLE plain"));
+      assertThat(client.readUntil('Z')).isEqualTo("CZ");
+      refused("53300", () -> node.connect("user=plain"));
+      for (int admin = 0; admin < 8; admin++) {
+        admins.register(client().socket);
+      }
       refused("53300", () -> node.connect(""));
       client.send(new byte[] {'Q', 0x7f, 0, 0, 0});
       assertThat(client.readUntil('Z')).isEqualTo("E(54000)Z");

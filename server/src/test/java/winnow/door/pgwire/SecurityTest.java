@@ -35,9 +35,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.Logs;
 import winnow.base.net.Secrets;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.door.session.LoneNode;
 import winnow.door.session.Session;
+import winnow.door.session.role.Login;
 import winnow.door.session.role.Roles;
 import winnow.door.session.syntax.Script;
 import winnow.query.sql.syntax.Sql;
@@ -189,7 +190,7 @@ class SecurityTest {
   @ValueSource(booleans = {true, false})
   void aSessionHasNothingOfItsRolesNamesake(boolean withPassword) throws SQLException {
     run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE admin");
-    var login = new Session.Login("r", withPassword ? node.sessions.challenge("r").proof() : null);
+    var login = new Login("r", withPassword ? node.sessions.challenge("r").proof() : null);
     try (Session old = node.sessions.open(login, Map.of(), _ -> {})) {
       runIn(old, "BEGIN");
       runIn(old, "ALTER ROLE r PASSWORD 'mine'");
@@ -208,7 +209,7 @@ class SecurityTest {
   @Test
   void aPasswordDoesNotOpenARoleThatWasMadeAgainWhileItWasChecked() throws SQLException {
     run(admin, "CREATE ROLE r PASSWORD 'old'");
-    var login = new Session.Login("r", node.sessions.challenge("r").proof());
+    var login = new Login("r", node.sessions.challenge("r").proof());
     run(admin, "DROP ROLE r", "CREATE ROLE r PASSWORD 'new' IN ROLE admin");
     assertThatThrownBy(() -> node.sessions.open(login, Map.of(), _ -> {}))
         .hasMessageContaining("password authentication failed");

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.door.session.LoneNode;
 
 /** Senders that stop within long messages, beside a feed that sends its own whole. */
@@ -43,11 +42,10 @@ class StalledInsertsTest {
       Thread.startVirtualThread(() -> offer(feed));
       feed.socket.setSoTimeout(2000);
 
-      KnownBug.shows("Read timed out", () -> assertThat(feed.readUntil('Z')).isEqualTo("CZ"));
-
-      third.socket.close();
-      feed.socket.setSoTimeout(30_000);
       assertThat(feed.readUntil('Z')).isEqualTo("CZ");
+
+      third.send(Arrays.copyOfRange(INSERT, 100, INSERT.length), INSERT);
+      assertThat(third.readUntil('Z') + third.readUntil('Z')).isEqualTo("E(53200)ZCZ");
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.door.session.backup.CountedCut;
+import winnow.door.backup.CountedCut;
 
 @Tag("alone")
 class BackupCutTest {

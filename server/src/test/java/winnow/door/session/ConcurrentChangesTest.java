@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import winnow.cluster.ledger.Catalog;
-import winnow.door.session.definition.Subscription;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.door.definition.Subscription;
 import winnow.door.session.role.Roles;
 
 /** An open block meets what another connection has committed meanwhile. */

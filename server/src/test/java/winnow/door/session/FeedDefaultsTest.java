@@ -19,11 +19,11 @@ import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.door.copy.Target;
+import winnow.door.definition.Subscription;
 import winnow.door.message.FieldNode;
 import winnow.door.message.FieldRows;
 import winnow.door.message.JsonFields;
 import winnow.door.message.Mapping;
-import winnow.door.session.definition.Subscription;
 
 /** Which senders are doubted without being asked. */
 class FeedDefaultsTest {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.LongColumn;
+import winnow.door.session.role.Login;
 import winnow.door.session.syntax.Script;
 import winnow.query.sql.syntax.Sql;
 import winnow.rows.ingest.LargeWrite;
@@ -140,8 +141,7 @@ class LargeTransactionTest {
             assertThatCode(() -> run(db, "REVOKE INSERT ON b FROM loader"))
                 .doesNotThrowAnyException();
 
-    try (Session session =
-        node.sessions.open(new Session.Login("loader", null), Map.of(), _ -> {})) {
+    try (Session session = node.sessions.open(new Login("loader", null), Map.of(), _ -> {})) {
       fill(session, "narrow");
       step(session, insert("b", 1));
       assertThatThrownBy(() -> session.run(session::sync))
@@ -295,7 +295,7 @@ class LargeTransactionTest {
   }
 
   private Session cancelledAtEachWrite() {
-    Session session = node.sessions.open(new Session.Login("winnow", null), Map.of(), _ -> {});
+    Session session = node.sessions.open(new Login("winnow", null), Map.of(), _ -> {});
     node.beforeLargeWrite =
         write -> {
           writes.add(write);

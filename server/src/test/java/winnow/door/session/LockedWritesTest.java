@@ -19,6 +19,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LockCommand;
 import winnow.cluster.ledger.LockCommand.Hold;
+import winnow.door.session.role.Login;
 import winnow.door.session.syntax.Script;
 import winnow.query.sql.syntax.Sql;
 
@@ -31,7 +32,7 @@ class LockedWritesTest {
   @BeforeEach
   void start(@TempDir Path folder) {
     node = new LoneNode(folder, Map.of(), null);
-    session = node.sessions.open(new Session.Login("winnow", null), Map.of(), _ -> {});
+    session = node.sessions.open(new Login("winnow", null), Map.of(), _ -> {});
     run("CREATE TABLE t (k int PRIMARY KEY)");
     session.run(session::sync);
     assertThat(node.sessions.backends().locks().tryLock(session, "7", true)).isTrue();

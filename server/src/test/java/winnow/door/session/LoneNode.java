@@ -37,7 +37,6 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ValueWriter;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
@@ -45,16 +44,18 @@ import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.Replica;
 import winnow.cluster.ledger.RunningReads;
 import winnow.cluster.ledger.Stamp;
-import winnow.cluster.ledger.Timeline;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.TableLifetime;
+import winnow.door.definition.Subscription;
 import winnow.door.pgwire.PgServer;
-import winnow.door.session.definition.Subscription;
 import winnow.door.session.socket.Door;
-import winnow.query.engine.KeptWinners;
+import winnow.door.statement.Statements;
+import winnow.query.coordination.QueryContext;
 import winnow.query.engine.QueryEngine;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.Reservation;
+import winnow.query.rewrite.KeptWinners;
 import winnow.query.schedule.Priority;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.LargeWrite;
@@ -139,7 +140,8 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
             Throwable::printStackTrace);
     replica = new Replica(machine.loop("ledger"));
-    sessions = Sessions.start(machine, this, new Lag(machine, this), this, this);
+    sessions =
+        Sessions.start(machine, this, new Lag(machine, this), this, this, Statements::prepare);
     door = PgServer.start(machine, sessions, anyLoopbackPort(), tls);
   }
 
@@ -265,7 +267,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
       long millis = next.timeline().clockMillis();
       List<Stamp> stamps = new ArrayList<>(next.timeline().recent());
       stamps.add(new Stamp(millis, millis, numbered, numbered, watermark, false));
-      next = next.with(new Timeline(next.timeline().pages(), stamps));
+      next = next.with(next.timeline().with(stamps));
     }
     replica.install(next);
   }
@@ -285,12 +287,17 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   }
 
   @Override
+  public boolean readsColumn(Catalog catalog, String sql, long table, int column) {
+    return false;
+  }
+
+  @Override
   public QueryEngine.Prepared forOutsider(Catalog catalog, QueryEngine.Prepared query) {
     return query;
   }
 
   @Override
-  public Batches execute(QueryEngine.Prepared query, Batch arguments, Context context) {
+  public Batches execute(QueryEngine.Prepared query, Batch arguments, QueryContext context) {
     String sql = ((Plan) query).sql();
     if (sql.equals("SELECT forever()")) {
       return () -> WinnowException.await(new CompletableFuture<Batch>());

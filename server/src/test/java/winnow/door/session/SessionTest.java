@@ -339,7 +339,7 @@ class SessionTest {
     assertThat(
             refused("0A000", db, "INSERT INTO t VALUES (1) ON CONFLICT (k) DO UPDATE SET s = ''"))
         .contains("new row");
-    assertThat(refused("0A000", db, "CREATE TABLE u (k int PRIMARY KEY, n int DEFAULT 0)"))
+    assertThat(refused("0A000", db, "CREATE TABLE u (k int PRIMARY KEY, n int DEFAULT abs(0))"))
         .contains("DEFAULT");
     assertThat(refused("0A000", db, "CREATE TABLE u (k jsonb PRIMARY KEY)")).contains("jsonb");
     refused("0A000", db, "COPY t FROM 'trades.csv'");

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.LongColumn;
+import winnow.door.definition.Subscription;
 import winnow.door.message.Mapping;
-import winnow.door.session.definition.Subscription;
 
 class SubscriptionTest {
   private static final String TABLE = "CREATE TABLE t (k bigint PRIMARY KEY)";

@@ -24,6 +24,7 @@ import winnow.base.row.DictColumn;
 import winnow.base.row.Type;
 import winnow.query.exec.store.RowStore;
 import winnow.query.exec.vector.RandomRows;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 
 class RowStoreTest {

@@ -12,15 +12,18 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.pcollections.TreePMap;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Settings;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ValueWriter;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Scratch;
+import winnow.query.exec.memory.SpillFolder;
+import winnow.query.exec.vector.Streams;
 import winnow.query.plan.Bindings;
 import winnow.query.sql.Planned;
 import winnow.query.sql.Planner;
@@ -34,7 +37,7 @@ final class Sandbox {
   Sandbox(Path folder, Map<String, String> settings) {
     workspace =
         new Workspace(
-            new LocalDisk(folder),
+            new SpillFolder(new LocalDisk(folder), DiskRoom.unlimited()),
             new Settings(settings),
             meters,
             1 << 30,

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Settings;
 import winnow.base.row.Batch;
@@ -21,6 +22,8 @@ import winnow.base.row.Type;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.memory.Scratch;
+import winnow.query.exec.memory.SpillFolder;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
@@ -84,7 +87,7 @@ class SpillableMemoryTest {
 
   private static Workspace workspace(Path folder, long shareMegabytes) {
     return new Workspace(
-        new LocalDisk(folder),
+        new SpillFolder(new LocalDisk(folder), DiskRoom.unlimited()),
         new Settings(Map.of("exec.memoryBytes", "" + (shareMegabytes << 20))),
         new SimpleMeterRegistry(),
         1 << 30,

@@ -19,6 +19,7 @@ import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
 import winnow.query.exec.vector.HeldVectors;
 import winnow.query.exec.vector.RowOrder;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.SortKey;

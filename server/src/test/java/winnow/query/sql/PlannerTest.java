@@ -20,7 +20,7 @@ import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /** The shape of plans, and the limits. Answers are compared with PostgreSQL's in the lab. */
 class PlannerTest {

@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.pcollections.TreePMap;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Revision;
+import winnow.cluster.ledger.catalog.View;
 
 /** A view from before 0.5.0 has no zone, so whoever makes it anew must choose one. */
 class ViewTextTest {

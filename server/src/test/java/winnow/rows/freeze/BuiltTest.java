@@ -9,7 +9,7 @@ import org.roaringbitmap.RoaringBitmap;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.base.row.SeqMap;
-import winnow.cluster.ledger.TimeSpan;
+import winnow.cluster.ledger.catalog.TimeSpan;
 import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
 import winnow.rows.store.Copy;

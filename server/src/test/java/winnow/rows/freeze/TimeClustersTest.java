@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.base.row.LongColumn;
-import winnow.cluster.ledger.TimeSpan;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 class TimeClustersTest {
   private static final long DAY = 86_400_000_000L;

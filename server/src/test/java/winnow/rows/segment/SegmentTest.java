@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.Batch;
@@ -326,7 +327,7 @@ class SegmentTest {
     RoaringBitmap losers = new RoaringBitmap();
     IntStream.range(100, 6000).forEach(losers::add);
     try (Segment first = write(batch, losers);
-        DiskFile file = disk.create("again")) {
+        DiskFile file = disk.create("again", DiskClaim.UNLIMITED)) {
       RoaringBitmap asRun = RoaringBitmap.bitmapOfRange(100, 6000);
       long checksum =
           SegmentWriter.write(
@@ -363,7 +364,7 @@ class SegmentTest {
             texts(90, _ -> hex(32) + hex(32)),
             texts(90, _ -> hex(6)));
     try (Segment segment = write(batch, RoaringBitmap.bitmapOf(3, 4));
-        DiskFile stub = disk.create("stub")) {
+        DiskFile stub = disk.create("stub", DiskClaim.UNLIMITED)) {
       segment.writeStub(List.of(2, 0), stub);
     }
     byte[] good = disk.readAll("stub");
@@ -403,7 +404,7 @@ class SegmentTest {
   }
 
   private void assertRefused(byte[] bytes, Batch expected) {
-    try (DiskFile file = disk.create("damaged")) {
+    try (DiskFile file = disk.create("damaged", DiskClaim.UNLIMITED)) {
       file.write(0, bytes, 0, bytes.length);
     }
     assertThatThrownBy(
@@ -566,7 +567,7 @@ class SegmentTest {
 
   private Segment write(Batch batch, RoaringBitmap losers) {
     int rows = batch.rows();
-    DiskFile file = disk.create("segment");
+    DiskFile file = disk.create("segment", DiskClaim.UNLIMITED);
     SegmentWriter.write(
         new Held(batch),
         rows,

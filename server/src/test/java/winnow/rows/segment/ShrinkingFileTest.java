@@ -9,6 +9,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.SqlState;
@@ -23,7 +24,7 @@ class ShrinkingFileTest {
       int bytes, boolean sliced, @TempDir Path folder) {
     byte[] content = new byte[bytes];
     Arrays.fill(content, (byte) 7);
-    try (DiskFile file = new LocalDisk(folder).create("segment")) {
+    try (DiskFile file = new LocalDisk(folder).create("segment", DiskClaim.UNLIMITED)) {
       ChunkWriter out = new ChunkWriter(file);
       Chunk chunk = out.write(ByteBuffer.allocate(bytes).put(content));
       out.flush();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.Batch;
@@ -59,7 +60,7 @@ class SummaryCheckTest {
     "3,UNMARKED_NULLS"
   })
   void aSummaryThatWouldMisleadAScanIsNoticed(int column, Flaw flaw, @TempDir Path folder) {
-    DiskFile file = new LocalDisk(folder).create("segment");
+    DiskFile file = new LocalDisk(folder).create("segment", DiskClaim.UNLIMITED);
     ChunkWriter out = new ChunkWriter(file);
     List<Chunk> indexes =
         new ArrayList<>(

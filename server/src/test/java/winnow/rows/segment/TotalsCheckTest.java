@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.Batch;
@@ -30,7 +31,7 @@ class TotalsCheckTest {
   @Test
   void anAmountOrANullInTheWrongGroupIsNoticed(@TempDir Path folder) {
     noAmount[0] = true;
-    DiskFile file = new LocalDisk(folder).create("segment");
+    DiskFile file = new LocalDisk(folder).create("segment", DiskClaim.UNLIMITED);
     List<Type> types = List.of(Type.INT8, Type.TEXT, Type.INT8, Type.INT8);
     SegmentWriter.write(rows(), ROWS, types, List.of(0), SeqMap.EMPTY.plus(ROWS, 0), losers, file);
     try (Segment segment = Segment.open(file)) {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.Batch;
@@ -163,7 +164,7 @@ class ExtentLogTest {
   }
 
   private ExtentLog write(int... statementRows) {
-    ExtentLog log = ExtentLog.create(EXTENT, disk.create("log"));
+    ExtentLog log = ExtentLog.create(EXTENT, disk.create("log", DiskClaim.UNLIMITED));
     for (int rows : statementRows) {
       log.append(blocks(log.rows(), rows));
     }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.LocalDisk;
 
 class SparesTest {
@@ -18,7 +19,7 @@ class SparesTest {
     Spares spares = new Spares(disk);
     FileId log = FileId.log(1, 2);
     assertThat(spares.renameTo(log)).isFalse();
-    disk.create(log.path()).close();
+    disk.create(log.path(), DiskClaim.UNLIMITED).close();
     for (int sweep = 0; sweep < lived; sweep++) {
       spares.expire(false);
     }
@@ -36,7 +37,7 @@ class SparesTest {
     LocalDisk disk = new LocalDisk(folder);
     Spares spares = new Spares(disk);
     FileId log = FileId.log(1, 2);
-    disk.create(log.path()).close();
+    disk.create(log.path(), DiskClaim.UNLIMITED).close();
     spares.offer(log, new SharedFile(disk, new OpenSegments(1, Long.MAX_VALUE), log, null));
 
     assertThat(spares.expire(true)).hasSize(1);

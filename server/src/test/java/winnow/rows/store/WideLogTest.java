@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.Batch;
@@ -33,7 +34,7 @@ class WideLogTest {
   void longValuesInStatementsOfAnySizeReachASegmentWhole(@TempDir Path folder) {
     LocalDisk disk = new LocalDisk(folder);
     List<@Nullable String> sent = new ArrayList<>();
-    try (ExtentLog log = ExtentLog.create(1, disk.create("log"))) {
+    try (ExtentLog log = ExtentLog.create(1, disk.create("log", DiskClaim.UNLIMITED))) {
       for (int statement = 0; log.rows() < 3 * Segment.WINDOW_ROWS; statement++) {
         Batch batch = statement(statement % 4, statement % 3 == 1 ? 3 : 1 + random.nextInt(700));
         sent.addAll(text(batch));
@@ -44,7 +45,7 @@ class WideLogTest {
       }
       // The last block is cut short, as by a tail that was never numbered.
       int rows = log.rows() - 1;
-      DiskFile file = disk.create("segment");
+      DiskFile file = disk.create("segment", DiskClaim.UNLIMITED);
       SeqMap seqs = SeqMap.EMPTY.plus(rows, 1);
       Rows source = new LogReader(log).onePass();
       SegmentWriter.write(source, rows, List.of(), List.of(), seqs, new RoaringBitmap(), file);

@@ -19,6 +19,7 @@ class LocalPathsTest {
         "backup ops@vault:/backups",
         "restore gs://bucket/trades",
         "export trades file:///tmp/trades.csv",
+        "export trades s3://bucket/lake/",
         "load trades https://ann:hunter2@files.invalid/a.csv",
         "load trades a.csv s3://bucket/b.csv",
         "verify --resume=s3://bucket/progress",

@@ -9,13 +9,15 @@ import java.sql.SQLException;
 import java.util.List;
 import picocli.CommandLine;
 import winnow.base.row.Table;
+import winnow.tools.client.Progress;
+import winnow.tools.load.LoadCheck;
 
 /** A load's two passes, without a cluster. */
 final class DryRuns {
   private DryRuns() {}
 
-  static Reading reading(String options) {
-    Reading reading = new Reading();
+  static FileOptions reading(String options) {
+    FileOptions reading = new FileOptions();
     new CommandLine(reading)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(options.isBlank() ? new String[0] : options.strip().split(" "));
@@ -25,14 +27,14 @@ final class DryRuns {
   /** What a dry run prints. */
   static String summary(Table table, String options, Path... paths)
       throws IOException, SQLException {
-    Reading reading = reading(options + " --dry-run");
+    FileOptions reading = reading(options + " --dry-run");
     LoadCheck check = checked(table, reading, Folders.inputs(List.of(paths), reading));
     StringWriter out = new StringWriter();
     check.finish().print(new PrintWriter(out));
     return out.toString();
   }
 
-  private static LoadCheck checked(Table table, Reading reading, List<Input> inputs)
+  private static LoadCheck checked(Table table, FileOptions reading, List<Input> inputs)
       throws IOException, SQLException {
     LoadCheck check =
         new LoadCheck(table, reading, null, new Progress(new PrintWriter(Writer.nullWriter())));
@@ -45,7 +47,7 @@ final class DryRuns {
   /** What is sent once the check has passed, with | for the tabs. */
   static List<String> rows(Table table, String options, Path... paths)
       throws IOException, SQLException {
-    Reading reading = reading(options);
+    FileOptions reading = reading(options);
     List<Input> inputs = Folders.inputs(List.of(paths), reading);
     LoadCheck check = checked(table, reading, inputs);
     check.finish();

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import winnow.StatedLimit;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
+import winnow.tools.client.Schema;
 
 /** What a load would send for a text file, as COPY's text with | for the tabs. */
 class FileReadingTest {
@@ -303,7 +304,7 @@ class FileReadingTest {
   }
 
   private String proposed(String text) throws IOException {
-    try (Records records = TextFile.records(write(text), new Reading(), null)) {
+    try (Records records = TextFile.records(write(text), new FileOptions(), null)) {
       return Schema.definition(
           TableProposal.of("t", records, lines(records), List.of("k")).table());
     }

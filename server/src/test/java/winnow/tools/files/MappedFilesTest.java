@@ -30,6 +30,9 @@ import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.door.message.Samples;
+import winnow.tools.client.Progress;
+import winnow.tools.load.LoadCheck;
+import winnow.tools.load.PieceSpool;
 
 class MappedFilesTest {
   private static final Table TRADES =
@@ -107,7 +110,7 @@ class MappedFilesTest {
 
   @Test
   void checkedRowsAreKeptWholeWithTheirLinesOrNotAtAll() throws Exception {
-    Reading reading = DryRuns.reading("");
+    FileOptions reading = DryRuns.reading("");
     String padding = "x".repeat(300);
     Input input =
         Folders.inputs(List.of(file("id\n" + lines(id -> padding + id + "\n"))), reading)
@@ -166,7 +169,7 @@ class MappedFilesTest {
   @Test
   void csvColumnsAreMappedByTheirHeader() throws Exception {
     Path csv = file("Exec Ref,id,Kind,Amount\na,x,fill,1.50\nb,y,quote,n/a\n");
-    Reading reading = DryRuns.reading("--where Kind=fill --skip-unknown-columns");
+    FileOptions reading = DryRuns.reading("--where Kind=fill --skip-unknown-columns");
     reading.map = List.of("id=Exec Ref");
     try (Records records = TextFile.records(csv, reading, TRADES)) {
       assertThat(records.names()).containsExactly("id", "", "", "amount");

@@ -86,7 +86,7 @@ class ParquetLevelsTest {
 
   private static List<String> amounts(Path file) throws IOException {
     List<String> amounts = new ArrayList<>();
-    try (ParquetRecords records = ParquetRecords.open(file, false, new Reading(), null)) {
+    try (ParquetRecords records = ParquetRecords.open(file, false, new FileOptions(), null)) {
       for (var line = records.next(); line != null; line = records.next()) {
         amounts.add(line.cells()[0]);
       }

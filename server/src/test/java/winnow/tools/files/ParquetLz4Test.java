@@ -92,7 +92,7 @@ class ParquetLz4Test {
       }
     }
     List<String> read = new ArrayList<>();
-    try (Records records = TextFile.records(file, new Reading(), null)) {
+    try (Records records = TextFile.records(file, new FileOptions(), null)) {
       for (Line line = records.next(); line != null; line = records.next()) {
         read.add(line.cells()[0]);
       }

@@ -174,7 +174,7 @@ class ParquetReadingTest {
     System.arraycopy(changed.toByteArray(), 0, bytes, 4, changed.size());
     Files.write(file, bytes);
 
-    assertThatThrownBy(() -> TextFile.records(file, new Reading(), NOTES))
+    assertThatThrownBy(() -> TextFile.records(file, new FileOptions(), NOTES))
         .hasMessageContainingAll("column \"k\"", "damaged");
   }
 
@@ -221,7 +221,7 @@ class ParquetReadingTest {
     System.arraycopy(empty.toByteArray(), 0, bytes, (int) index, empty.size());
     Files.write(file, bytes);
 
-    assertThatThrownBy(() -> TextFile.records(file, new Reading(), NOTES))
+    assertThatThrownBy(() -> TextFile.records(file, new FileOptions(), NOTES))
         .hasMessageContainingAll("column \"v\"", "damaged");
   }
 

@@ -52,10 +52,10 @@ class PlainLinesTest {
   void plainLinesGiveTheRowsLineNumbersAndErrorsOfTheFullParser() throws IOException {
     for (int seed = 0; seed < 1500; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      Reading reading = new Reading();
+      FileOptions reading = new FileOptions();
       reading.delimiter = ",;\t".charAt(random.nextInt(3));
       reading.nullText = random.nextBoolean() ? null : random.nextBoolean() ? "NA" : "∅";
-      reading.quoting = random.nextBoolean() ? Reading.Quotes.AUTO : Reading.Quotes.CSV;
+      reading.quoting = random.nextBoolean() ? FileOptions.Quotes.AUTO : FileOptions.Quotes.CSV;
       reading.round = random.nextBoolean();
       reading.skipUnknownColumns = random.nextBoolean();
       Path file = folder.resolve("rows.csv");
@@ -103,7 +103,7 @@ class PlainLinesTest {
   }
 
   /** Each row with its line, and each refusal, for as long as the parser can go on. */
-  private List<String> read(Path file, Reading reading, boolean plain) throws IOException {
+  private List<String> read(Path file, FileOptions reading, boolean plain) throws IOException {
     List<String> seen = new ArrayList<>();
     try (Records records = TextFile.records(file, reading, TABLE)) {
       RowEncoder encoder =

@@ -14,13 +14,13 @@ import winnow.base.value.ByteSink;
 import winnow.tools.files.Records.Line;
 
 /** Small tables, and a file's rows for them, with | for the tabs. */
-final class SmallFiles {
+public final class SmallFiles {
   static final Table NOTES = table(Type.INT8, Type.TEXT, Type.numeric(10, 3));
-  static final Table TEXTS = table(Type.TEXT, Type.TEXT);
+  public static final Table TEXTS = table(Type.TEXT, Type.TEXT);
 
   private SmallFiles() {}
 
-  static Table table(Type... types) {
+  public static Table table(Type... types) {
     List<Field> fields =
         IntStream.range(0, types.length)
             .mapToObj(i -> new Field("kvn".substring(i, i + 1), types[i], i == 0))
@@ -28,7 +28,7 @@ final class SmallFiles {
     return new Table(1, "t", fields, List.of(0));
   }
 
-  static Table named(Type type, String... names) {
+  public static Table named(Type type, String... names) {
     return new Table(
         1, "t", Stream.of(names).map(name -> new Field(name, type, false)).toList(), List.of(0));
   }
@@ -41,8 +41,8 @@ final class SmallFiles {
     return lines;
   }
 
-  static String read(Table table, Path file, String option) throws IOException {
-    Reading reading = DryRuns.reading(option);
+  public static String read(Table table, Path file, String option) throws IOException {
+    FileOptions reading = DryRuns.reading(option);
     try (Records records = TextFile.records(file, reading, table)) {
       List<Line> lines = lines(records);
       RowEncoder encoder =

@@ -29,6 +29,7 @@ import winnow.base.row.Field;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.tools.export.Export;
 
 /** Lines that are about a file's rows are refused, and ordinary rows are not. ~ ends a line. */
 class TrailersTest {

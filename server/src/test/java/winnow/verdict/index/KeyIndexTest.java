@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.BytesColumn;
@@ -339,7 +340,7 @@ class KeyIndexTest {
   }
 
   private static void write(Disk disk, String name, byte[] bytes, int length) {
-    try (DiskFile file = disk.create(name)) {
+    try (DiskFile file = disk.create(name, DiskClaim.UNLIMITED)) {
       file.write(0, bytes, 0, length);
     }
   }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.BytesColumn;
 
@@ -58,6 +60,30 @@ class KeySumsTest {
   }
 
   @Test
+  void theVerdictsAreKnownOnceBeforeTheWinnersAreEntered() {
+    List<String> events = new ArrayList<>();
+    try (KeyIndex index = open()) {
+      index.judge(
+          List.of(piece("a", "b", "a")),
+          seq -> events.add(seq + " loses"),
+          () -> events.add("decided at " + index.keys() + " keys"));
+      assertThat(events).containsExactly("2 loses", "decided at 0 keys");
+      assertThat(index.keys()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void rowsThatContradictTheIndexAreNeverDecided() {
+    try (KeyIndex index = open()) {
+      index.judge(piece("a", "b"), _ -> {});
+      boolean[] decided = {false};
+      assertThat(index.judge(List.of(piece("a", "c")), _ -> {}, () -> decided[0] = true))
+          .containsExactly(TABLE);
+      assertThat(decided[0]).isFalse();
+    }
+  }
+
+  @Test
   void anEntryThatIsSpoiledOnItsWayIntoARunIsNoticed() {
     Memtable memtable = new Memtable(Memtable.MIN_BYTES);
     memtable.add(RunEntry.of(1000, KeyLog.FIRST_PAGE));
@@ -73,7 +99,15 @@ class KeySumsTest {
     var pages = new SlotFormat.Pages(KeyLog.FIRST_PAGE, KeyLog.FIRST_PAGE);
     var content = new RunDraft.Content(spoiled, 1, memtable::sum, pages);
     try (RunDraft draft =
-        new RunDraft(new LocalDisk(folder), "run", 0, 1, content, false, Blocks.BUFFERED)) {
+        new RunDraft(
+            new LocalDisk(folder),
+            DiskClaim.UNLIMITED,
+            "run",
+            0,
+            1,
+            content,
+            false,
+            Blocks.BUFFERED)) {
       assertThatThrownBy(draft::finish).hasMessageContaining("damaged in this node's memory");
     }
   }

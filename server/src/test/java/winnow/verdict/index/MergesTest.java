@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
@@ -49,6 +50,19 @@ class MergesTest {
     long largestRun = sizes.values().stream().max(Long::compare).orElseThrow();
     assertThat(largestRun).isGreaterThan(1 << 20);
     assertThat(largestStep).isLessThan(largestRun / 3);
+  }
+
+  @Test
+  void youngRunsAreMergedEarlyOnlyWhereMemoryIsShort() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Run> young = IntStream.range(0, 20).mapToObj(id -> randomRun(random, id)).toList();
+    Budget roomy = new Budget(64 << 20);
+
+    assertThat(roomy.firstToMerge(young.subList(0, 12), 1 << 20, true)).isNegative();
+    assertThat(roomy.firstToMerge(young, 1 << 20, true)).isZero();
+    assertThat(roomy.firstToMerge(young.subList(0, 4), 64 << 20, true)).isZero();
+    assertThat(new Budget(4 << 20).firstToMerge(young.subList(0, 4), 1 << 20, true)).isZero();
+    young.forEach(Run::close);
   }
 
   @Test
@@ -123,7 +137,15 @@ class MergesTest {
             () -> LongStream.of(sorted).map(Memtable::summand).sum(),
             pages);
     try (RunDraft draft =
-        new RunDraft(new LocalDisk(folder), "in" + id, id, id, content, false, Blocks.BUFFERED)) {
+        new RunDraft(
+            new LocalDisk(folder),
+            DiskClaim.UNLIMITED,
+            "in" + id,
+            id,
+            id,
+            content,
+            false,
+            Blocks.BUFFERED)) {
       return draft.finish();
     }
   }

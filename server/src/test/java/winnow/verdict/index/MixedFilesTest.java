@@ -70,10 +70,10 @@ class MixedFilesTest {
     assertThatThrownBy(() -> open("ours", "other").close()).hasMessageContaining("another shard");
   }
 
-  /** At the first level the codec refuses whatever the earlier release could not read. */
+  /** At the lowest level the codec refuses whatever the earlier release could not read. */
   @Test
   void anIndexOpensBeforeAndAfterTheUpgradeIsFinalized() {
-    ClusterLevel.begin(ClusterLevel.FIRST, _ -> {});
+    ClusterLevel.begin(ClusterLevel.LOWEST, _ -> {});
     try {
       add("ours", "a");
       add("ours", "b");

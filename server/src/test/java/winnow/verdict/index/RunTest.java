@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.LocalDisk;
 
 class RunTest {
@@ -75,7 +76,8 @@ class RunTest {
 
   static Run write(Disk disk, String name, long salt, Memtable memtable, SlotFormat.Pages pages) {
     var content = new RunDraft.Content(memtable::sorted, memtable.count(), memtable::sum, pages);
-    try (RunDraft draft = new RunDraft(disk, name, 0, salt, content, false, Blocks.BUFFERED)) {
+    try (RunDraft draft =
+        new RunDraft(disk, DiskClaim.UNLIMITED, name, 0, salt, content, false, Blocks.BUFFERED)) {
       return draft.finish();
     }
   }

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.BytesColumn;
@@ -29,7 +30,7 @@ class SieveTest {
     SplittableRandom random = new SplittableRandom(1);
     long[] held = random.longs(KEYS, 0, RunEntry.FINGERPRINTS).sorted().toArray();
     long blocks = RunSieve.blocksFor(KEYS);
-    try (DiskFile file = new LocalDisk(folder).create("sieve")) {
+    try (DiskFile file = new LocalDisk(folder).create("sieve", DiskClaim.UNLIMITED)) {
       Blocks.Writer writer = new Blocks.Writer(file::write, 7, 0, blocks, Blocks.BUFFERED);
       RunSieve.add(
           writer, blocks, Arrays.stream(held).map(one -> RunEntry.of(one, 1)).toArray(), KEYS);

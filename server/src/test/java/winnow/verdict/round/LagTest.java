@@ -111,6 +111,6 @@ class LagTest {
         .install(
             state
                 .with(new Order(10, 0, 0, 1, List.of(round), TreePMap.empty()))
-                .with(new Timeline(0, List.of(stamp))));
+                .with(new Timeline(0, List.of(stamp), 0, 0)));
   }
 }

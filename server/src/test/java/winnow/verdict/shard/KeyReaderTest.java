@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskFile;
 import winnow.base.host.LocalDisk;
 import winnow.base.row.Batch;
@@ -74,7 +75,7 @@ class KeyReaderTest {
 
   private Segment freeze(String[] keys) {
     Batch batch = Batch.of(BytesColumn.of(keys));
-    DiskFile file = new LocalDisk(folder).create("segment");
+    DiskFile file = new LocalDisk(folder).create("segment", DiskClaim.UNLIMITED);
     SegmentWriter.write(
         new OneColumn() {
           @Override

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.View;
 import winnow.cluster.ledger.catalog.NameHistory.Meaning;
 
 /**
@@ -72,6 +71,13 @@ public sealed interface CatalogItem {
   }
 
   record OfOldRows(OldRows rows) implements CatalogItem {
+    @Override
+    public CatalogItem withIds(LongUnaryOperator newId) {
+      return this;
+    }
+  }
+
+  record OfForgottenNames(ForgottenNames names) implements CatalogItem {
     @Override
     public CatalogItem withIds(LongUnaryOperator newId) {
       return this;

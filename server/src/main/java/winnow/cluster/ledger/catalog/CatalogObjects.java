@@ -3,7 +3,6 @@ package winnow.cluster.ledger.catalog;
 import java.util.ArrayList;
 import java.util.List;
 import org.pcollections.TreePMap;
-import winnow.cluster.ledger.View;
 
 /** All that users have defined besides tables, and the past of all names. */
 public record CatalogObjects(
@@ -35,6 +34,9 @@ public record CatalogObjects(
     if (past.oldRows() != null) {
       items.add(new CatalogItem.OfOldRows(past.oldRows()));
     }
+    if (past.forgotten() != null) {
+      items.add(new CatalogItem.OfForgottenNames(past.forgotten()));
+    }
     items.add(new CatalogItem.LastChange(past.lastChange()));
     return items;
   }
@@ -59,6 +61,7 @@ public record CatalogObjects(
       case CatalogItem.OfRelation one -> with(past.with(one.id(), one.past()));
       case CatalogItem.OfLifetime one -> with(one.table(), one.lifetime());
       case CatalogItem.OfOldRows one -> with(past.with(one.rows()));
+      case CatalogItem.OfForgottenNames one -> with(past.with(one.names()));
       case CatalogItem.LastChange one -> with(past.changedAt(one.watermark()));
     };
   }

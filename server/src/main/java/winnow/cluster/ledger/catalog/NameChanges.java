@@ -9,17 +9,19 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.Relations;
-import winnow.cluster.ledger.View;
+import winnow.base.row.Type;
 
 /**
  * What one commit does to the meanings of names. Only the whole commit counts: a name that it gives
  * and frees again never meant anything.
  *
  * @param relations the ids of the tables and views that may differ between the two catalogs
+ * @param level the ledger's
  */
-public record NameChanges(Catalog before, Catalog after, SortedSet<Long> relations) {
+public record NameChanges(Catalog before, Catalog after, SortedSet<Long> relations, int level) {
+  /** The history is searched for names to forget each time that it has gained this many. */
+  private static final int NAMES_PER_SWEEP = 1024;
+
   /**
    * Whether some query could get another answer, so that the commit must take a sequence number to
    * tell before from after. A drop only ends answers, and a name's first use only begins them.
@@ -36,7 +38,7 @@ public record NameChanges(Catalog before, Catalog after, SortedSet<Long> relatio
     String is = Relations.name(after, id);
     if (is == null || was == null) {
       return is != null
-          && (before.objects().past().names().byName().containsKey(is)
+          && (before.objects().past().recalling(is).names().byName().containsKey(is)
               || Relations.id(before, is) != null);
     }
     return !is.equals(was)
@@ -70,8 +72,14 @@ public record NameChanges(Catalog before, Catalog after, SortedSet<Long> relatio
     CatalogPast past = after.objects().past();
     for (long id : relations) {
       past = past.with(id, relationPast(id, past.of(id), from, filled.contains(id)));
+      String is = Relations.name(after, id);
+      past = is != null && Relations.id(before, is) == null ? past.recalling(is) : past;
     }
-    return past.with(names(past.names(), until, from, filled));
+    past = past.with(names(past.names(), until, from, filled));
+    boolean isDue =
+        past.names().byName().size() / NAMES_PER_SWEEP
+            > before.objects().past().names().byName().size() / NAMES_PER_SWEEP;
+    return isDue && level >= ForgottenNames.LEVEL ? past.withoutOldFreedNames(after) : past;
   }
 
   private NameHistory names(NameHistory old, long until, long from, Set<Long> filled) {
@@ -108,7 +116,14 @@ public record NameChanges(Catalog before, Catalog after, SortedSet<Long> relatio
     Table was = before.table(id);
     Table is = after.table(id);
     if (was != null && is != null) {
-      return old.with(columns(old.columns(), was.fields(), is.fields(), seq));
+      RelationPast past = old.with(columns(old.columns(), was.fields(), is.fields(), seq));
+      for (int at = 0; at < was.fields().size(); at++) {
+        Type type = was.fields().get(at).type();
+        if (!type.equals(is.fields().get(at).type())) {
+          past = past.with(new RelationPast.FormerType(at, type, seq));
+        }
+      }
+      return past;
     }
     return hasAnotherQuery(id) ? old.from(seq) : old;
   }
@@ -116,14 +131,15 @@ public record NameChanges(Catalog before, Catalog after, SortedSet<Long> relatio
   private static NameHistory columns(NameHistory old, List<Field> was, List<Field> is, long seq) {
     int[] changed =
         IntStream.range(0, is.size())
-            .filter(at -> at >= was.size() || !was.get(at).equals(is.get(at)))
+            .filter(
+                at -> at >= was.size() || !was.get(at).nameInUse().equals(is.get(at).nameInUse()))
             .toArray();
     NameHistory names = old;
     for (int at : changed) {
       names = at < was.size() ? names.freed(was.get(at).name(), at, seq) : names;
     }
     for (int at : changed) {
-      names = names.given(is.get(at).name(), at, seq);
+      names = is.get(at).isDropped() ? names : names.given(is.get(at).name(), at, seq);
     }
     return names;
   }

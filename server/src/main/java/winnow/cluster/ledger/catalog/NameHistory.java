@@ -96,6 +96,16 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
     return with(name, kept);
   }
 
+  /** Whether the name has no meaning now, and nothing that it has meant is left. */
+  boolean isSpent(String name, LongPredicate exists) {
+    return of(name).stream().noneMatch(one -> one.isOpen() || exists.test(one.target));
+  }
+
+  /** Where the last meaning of a name that has had one ends. */
+  long freedAt(String name) {
+    return of(name).getLast().until;
+  }
+
   private List<Meaning> of(String name) {
     return byName.getOrDefault(name, List.of());
   }

@@ -1,10 +1,5 @@
 package winnow.cluster.ledger.catalog;
 
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.ChangeLog;
-import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Restoration;
-
 /**
  * Which rows a release before 0.7.0 may have stored. Level 2 did not record where it began, so that
  * is inferred, without any clock, from evidence that fades: the log of changes. The entry that
@@ -22,31 +17,5 @@ public record OldRows(long below, boolean logTells, long finalizedMillis, long n
   /** Of a new cluster, or one that was restored from a backup which has no such record. */
   public static OldRows allBelow(long watermark) {
     return new OldRows(watermark, false, 0, watermark);
-  }
-
-  /** The state with this as its record. */
-  public LedgerState notedIn(LedgerState state) {
-    CatalogObjects objects = state.catalog().objects();
-    return state.with(state.catalog().with(objects.with(objects.past().with(this))));
-  }
-
-  /** What the state shows while it keeps no such record, once rows are numbered this far. */
-  public static OldRows inferred(LedgerState state, long numbered) {
-    if (state.releases().level() < 2) {
-      return allBelow(numbered);
-    }
-    Catalog catalog = state.catalog();
-    ChangeLog.Line finalized =
-        ChangeLog.lines(catalog).reversed().stream()
-            .filter(line -> line.statement().equals(FINALIZE))
-            .findFirst()
-            .orElse(null);
-    long restored = Restoration.savedWatermark(catalog);
-    if (finalized == null && ChangeLog.isWhole(catalog)) {
-      return new OldRows(restored, false, 0, numbered);
-    }
-    // A restore puts the backup's lines after the cluster's own.
-    return new OldRows(
-        numbered, restored == 0, finalized == null ? 0 : finalized.millis(), numbered);
   }
 }

@@ -7,10 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.CatalogCommit;
-import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.catalog.NameHistory.Meaning;
 
 /**
@@ -100,13 +98,23 @@ public record PastNames(Catalog catalog, PastNames.Moment moment) {
     }
   }
 
+  /** The type that a column had. All its values below the watermark are of that. */
+  public Type typeOf(Table table, int column) {
+    for (RelationPast.FormerType former : past().of(table.id()).formerTypes()) {
+      if (former.position() == column && moment.watermark < former.until()) {
+        return former.type();
+      }
+    }
+    return table.fields().get(column).type();
+  }
+
   /** In the order of their positions. */
   public List<ColumnName> columns(Table table) {
     NameHistory history = past().of(table.id()).columns();
     List<ColumnName> names = new ArrayList<>();
     for (int at = 0; at < table.fields().size(); at++) {
       String name = table.fields().get(at).name();
-      if (history.from(name, moment.watermark).isEmpty()) {
+      if (!table.fields().get(at).isDropped() && history.from(name, moment.watermark).isEmpty()) {
         names.add(new ColumnName(name, at, false));
       }
     }
@@ -156,6 +164,6 @@ public record PastNames(Catalog catalog, PastNames.Moment moment) {
             SqlState.INVALID_PARAMETER,
             kind + " " + what,
             "It can be read from watermark " + firstWatermark + " on.")
-        : CatalogCommit.conflict(what);
+        : Conflicts.conflict(what);
   }
 }

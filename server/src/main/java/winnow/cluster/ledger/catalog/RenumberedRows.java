@@ -1,7 +1,6 @@
 package winnow.cluster.ledger.catalog;
 
 import java.util.Map;
-import winnow.cluster.ledger.Catalog;
 
 /**
  * The rows that the restore of one table has numbered anew. A backup does not say where their

@@ -11,14 +11,14 @@ import winnow.base.row.TableOption;
  * @param loadSpans see {@link LoadSpans}
  */
 public record TableLifetime(
-    RowFloor floor, long backedUp, ClosedPeriod closed, List<LoadSpans.Span> loadSpans) {
+    ExpiryBound floor, long backedUp, ClosedPeriod closed, List<LoadSpans.Span> loadSpans) {
   public static final TableLifetime ENDLESS =
-      new TableLifetime(RowFloor.NONE, 0, ClosedPeriod.NONE, List.of());
+      new TableLifetime(ExpiryBound.NONE, 0, ClosedPeriod.NONE, List.of());
 
   /** Stands for the sequence number of a change until its commit has taken one. */
   public static final long UNNUMBERED = Long.MAX_VALUE;
 
-  public TableLifetime with(RowFloor changed) {
+  public TableLifetime with(ExpiryBound changed) {
     return new TableLifetime(changed, backedUp, closed, loadSpans);
   }
 
@@ -67,7 +67,7 @@ public record TableLifetime(
   }
 
   /** A restored cluster's backups begin anew. */
-  TableLifetime restored() {
+  public TableLifetime restored() {
     return new TableLifetime(floor, 0, closed, loadSpans);
   }
 }

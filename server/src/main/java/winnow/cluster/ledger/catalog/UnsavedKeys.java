@@ -5,7 +5,6 @@ import java.util.TreeMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 
 /**
  * What a backup's table, and any that is restored from it, lacks because its keys were spent before
@@ -32,7 +31,7 @@ public record UnsavedKeys(long rows, long below) {
   /** Refuses a read of the latest versions while the table shows rows that may not be those. */
   public static void requireAmendments(Catalog catalog, Table table) {
     long below = of(catalog.properties(), table.id()).below;
-    RowFloor floor = catalog.floorOf(table.id());
+    ExpiryBound floor = catalog.floorOf(table.id());
     if ((catalog.moment().watermark() < floor.since() ? floor.freed() : floor.seq()) < below) {
       throw new WinnowException(
           SqlState.WRONG_STATE,

@@ -9,7 +9,6 @@ import winnow.base.row.SeqMap;
 import winnow.base.wire.Former;
 import winnow.base.wire.OldFormat;
 import winnow.cluster.ledger.Barriers;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Extents;
@@ -21,6 +20,7 @@ import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.Seats;
 import winnow.cluster.ledger.Timeline;
 import winnow.cluster.ledger.WatermarkObservation;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /** The forms in which earlier releases stored parts of the ledger. Each ends with its number. */
 final class OldForms {
@@ -52,7 +52,9 @@ final class OldForms {
           annex.timeline,
           LedgerState.EMPTY.releases(),
           LedgerState.EMPTY.learnt(),
-          LedgerState.EMPTY.viewSlices());
+          LedgerState.EMPTY.viewSlices(),
+          null,
+          TreePMap.empty());
     }
   }
 

@@ -11,8 +11,8 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.raft.Image;
-import winnow.cluster.raft.Lineage;
+import winnow.cluster.raft.log.Image;
+import winnow.cluster.raft.log.Lineage;
 
 /**
  * Who this node is, and what it last knew. Stored as an {@link Envelope} in {@code ledger/papers},

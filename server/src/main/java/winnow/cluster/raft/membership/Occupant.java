@@ -35,7 +35,7 @@ public record Occupant(
       return new Occupant(
           identity, process, link, atStart.hasJoined(), atStart.index(), atStart.cluster());
     }
-    MemberAdmission.Welcome known = roster.welcome(roster.self());
+    Welcome known = roster.welcome(roster.self());
     return new Occupant(identity, process, link, true, known.index(), known.cluster());
   }
 }

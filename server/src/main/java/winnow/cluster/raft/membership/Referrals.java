@@ -8,16 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
-import winnow.cluster.raft.Refusals;
-import winnow.cluster.raft.membership.MemberAdmission.Hello;
-import winnow.cluster.raft.membership.MemberAdmission.Welcome;
+import winnow.cluster.raft.log.Refusals;
 
 /**
  * Passes the calls of a node that would replace a member on to the oldest member that is up. Each
  * of its seeds would otherwise have that member's rows read for a check of its own. A call goes
  * only to a lower id, and so never in a circle. Safe from any thread.
  */
-final class Referrals {
+public final class Referrals {
   private static final long TIMEOUT_MILLIS = 3 * Refusals.PATIENCE_MILLIS;
   private static final int REMEMBERED_NODES = 1024;
 
@@ -28,13 +26,13 @@ final class Referrals {
   private final Queue<Long> unanswered =
       Queues.synchronizedQueue(EvictingQueue.create(REMEMBERED_NODES));
 
-  Referrals(Host host, Roster roster) {
+  public Referrals(Host host, Roster roster) {
     this.host = host;
     this.roster = roster;
   }
 
   /** Empty if this node is to answer by itself. */
-  Optional<CompletableFuture<Welcome>> refer(Cluster cluster, Hello hello) {
+  public Optional<CompletableFuture<Welcome>> refer(Cluster cluster, Hello hello) {
     if (unanswered.contains(hello.identity())) {
       return Optional.empty();
     }

@@ -14,7 +14,7 @@ import winnow.cluster.ledger.MemberCommand;
  * outlast many of a node's calls, which share it. Only a call that still waits gets its result,
  * since the member may meanwhile have come back with its own folder. It lives on one loop.
  */
-final class Replacements {
+public final class Replacements {
   private static final class Check {
     final CompletableFuture<MemberCommand> entry;
     int calls;
@@ -34,13 +34,13 @@ final class Replacements {
   /**
    * @param patienceMillis how long a call waits.
    */
-  Replacements(Loop loop, long patienceMillis) {
+  public Replacements(Loop loop, long patienceMillis) {
     this.loop = loop;
     this.patienceMillis = patienceMillis;
   }
 
   /** The entry that admits the node, from the check that is under way or else from a new one. */
-  CompletableFuture<MemberCommand> await(
+  public CompletableFuture<MemberCommand> await(
       long identity, Supplier<CompletableFuture<MemberCommand>> begin) {
     Check check = byIdentity.computeIfAbsent(identity, _ -> new Check(begin.get()));
     int call = ++check.calls;

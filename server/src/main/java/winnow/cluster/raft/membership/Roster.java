@@ -14,7 +14,7 @@ import winnow.base.host.Network;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
-import winnow.cluster.raft.Incarnations;
+import winnow.cluster.raft.log.Incarnations;
 
 /**
  * The newest that this node has heard of the members, from its papers, its peers or its history. It
@@ -72,8 +72,8 @@ public final class Roster implements Network.Directory {
     committed = Math.max(committed, atIndex);
   }
 
-  public synchronized MemberAdmission.Welcome welcome(int member) {
-    return new MemberAdmission.Welcome(member, index, cluster, Map.copyOf(announced));
+  public synchronized Welcome welcome(int member) {
+    return new Welcome(member, index, cluster, Map.copyOf(announced));
   }
 
   public synchronized void learn(long atIndex, Cluster seen) {
@@ -93,7 +93,7 @@ public final class Roster implements Network.Directory {
    * Takes over what another node knows, except moves from where a member no longer is. Nor does its
    * word undo a member's own, or an earlier process could get back the place that it has lost.
    */
-  public synchronized void learn(MemberAdmission.Welcome other) {
+  public synchronized void learn(Welcome other) {
     learn(other.index(), other.cluster());
     other
         .announced()
@@ -130,15 +130,15 @@ public final class Roster implements Network.Directory {
   }
 
   /** Whether the caller is that member. One that knows the ledger better is believed. */
-  public synchronized boolean admits(int member, Tenancy.Caller caller) {
+  public synchronized boolean admits(int member, AddressClaim.Caller caller) {
     if (addressOf(member).isEmpty() || (caller.index() > index && !announced.containsKey(member))) {
       announce(member, caller.link());
     }
     return addressOf(member).equals(Optional.of(caller.link()));
   }
 
-  public synchronized Tenancy.Caller caller() {
-    return new Tenancy.Caller(
+  public synchronized AddressClaim.Caller caller() {
+    return new AddressClaim.Caller(
         ownLink, link(cluster, self).equals(Optional.of(ownLink)) ? index : -1);
   }
 
@@ -148,7 +148,7 @@ public final class Roster implements Network.Directory {
 
   /** Ends this process's membership if the failure says that another process has it. */
   public void evictIfTaken(@Nullable Throwable failure) {
-    if (failure != null && Tenancy.isTaken(failure)) {
+    if (failure != null && AddressClaim.isTaken(failure)) {
       evicted.completeExceptionally(WinnowException.of(failure));
     }
   }
@@ -200,6 +200,12 @@ public final class Roster implements Network.Directory {
   @Override
   public Optional<String> addressOf(int node) {
     return Optional.ofNullable(announced.get(node)).or(() -> link(cluster, node));
+  }
+
+  @Override
+  public boolean isDown(int node) {
+    Member member = cluster.member(node);
+    return member != null && !member.up();
   }
 
   private static Optional<String> link(Cluster cluster, int node) {

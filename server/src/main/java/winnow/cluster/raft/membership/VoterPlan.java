@@ -11,29 +11,31 @@ import java.util.stream.Stream;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.Seating;
+import winnow.cluster.overlay.SpareVoters;
 import winnow.cluster.overlay.ZoneRule;
-import winnow.cluster.raft.Voters;
+import winnow.cluster.raft.log.Voters;
 
 /**
- * The way to 2F + 1 healthy voters, spread over the zones. A voter that is away keeps its vote if
- * moving it would break the {@link ZoneRule}, since its zone may return as another is lost.
+ * The way to 2F + 1 healthy voters and the {@link SpareVoters}, spread over the zones. A voter that
+ * is away keeps its vote if moving it would break the {@link ZoneRule}, since its zone may return
+ * as another is lost.
  *
  * @param away voters that have long been silent, and others that lately failed to become voters
  * @param silent voters that are not answering just now
  */
-record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> silent) {
+public record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> silent) {
   /**
    * Adds or drops one voter, and as a rule adds first. A leader that Ratis elects in the middle of
    * a change goes by the new voters at once, so every majority of those must meet every majority of
    * the old.
    */
-  List<Integer> step(List<Integer> voters) {
+  public List<Integer> step(List<Integer> voters) {
     List<Integer> aim = next(voters);
     // With both a lost voter and its heir, a majority would take one more of the same machines.
     // Without either, it still takes F + 1.
     Optional<Integer> lost =
         voters.stream().filter(id -> !aim.contains(id) && isLost(id)).findFirst();
-    if (lost.isPresent() && voters.size() == cluster.wantedVoters()) {
+    if (lost.isPresent() && voters.size() == SpareVoters.wantedVoters(cluster)) {
       return voters.stream().filter(id -> id != lost.get().intValue()).toList();
     }
     return aim.stream()
@@ -49,7 +51,7 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
    */
   List<Integer> next(List<Integer> voters) {
     List<Integer> next = new ArrayList<>(voters);
-    int wanted = cluster.wantedVoters();
+    int wanted = SpareVoters.wantedVoters(cluster);
     for (int missing = wanted - voters.size(); missing > 0; missing--) {
       bestCandidate(next).ifPresent(candidate -> next.add(candidate.id()));
     }
@@ -102,7 +104,7 @@ record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Integer> si
             Comparator.comparing((Member member) -> !hasRoom(voters, member))
                 .thenComparingLong(member -> inZone(voters, member))
                 .thenComparing(member -> !member.writable())
-                .thenComparing(member -> member.lagging() != null)
+                .thenComparing(member -> member.slowness() != null)
                 .thenComparingInt(Member::id));
   }
 

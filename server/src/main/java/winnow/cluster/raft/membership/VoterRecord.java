@@ -22,10 +22,10 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 
 /**
- * The latest change of voters, which a voter keeps outside its data folder. Copies of folders from
- * before the change would otherwise agree that they are all the voters there are, and F may have
- * grown past their number since. Other members keep it too, so that none founds a second cluster
- * once its folder is lost.
+ * The latest change of voters or of F, which a voter keeps outside its data folder. Copies of
+ * folders from before the change would otherwise agree that they are all the voters there are, and
+ * F may have grown past their number since. Other members keep it too, so that none founds a second
+ * cluster once its folder is lost.
  */
 public final class VoterRecord {
   /**
@@ -135,7 +135,7 @@ public final class VoterRecord {
    * majority has then recorded the first, whether or not it lives to apply either.
    */
   public synchronized void noteChangeFrom(long configuration, Roster roster) {
-    MemberAdmission.Welcome known = roster.welcome(roster.self());
+    Welcome known = roster.welcome(roster.self());
     settled = configuration;
     save(known.index(), known.cluster());
   }
@@ -162,6 +162,7 @@ public final class VoterRecord {
             : noted.cluster.id() != cluster.id()
                 || noted.index > state.index()
                 || noted.settled > Math.max(settled, state.index())
+                || noted.cluster.tolerance() != cluster.tolerance()
                 || !noted.cluster.voters().equals(cluster.voters());
     if (due || (noted != null && !outside.surelyExists(name()))) {
       save(state.index(), cluster);

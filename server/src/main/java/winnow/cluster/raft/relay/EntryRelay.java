@@ -14,8 +14,8 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
-import winnow.cluster.raft.History;
-import winnow.cluster.raft.LedgerEntry;
+import winnow.cluster.raft.log.History;
+import winnow.cluster.raft.log.LedgerEntry;
 import winnow.cluster.raft.membership.Roster;
 
 /**

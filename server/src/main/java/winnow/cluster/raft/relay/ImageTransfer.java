@@ -12,8 +12,8 @@ import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
-import winnow.cluster.raft.History;
-import winnow.cluster.raft.Image;
+import winnow.cluster.raft.log.History;
+import winnow.cluster.raft.log.Image;
 
 /**
  * Brings a whole image to a node that is too far behind for its parent's recent entries. It goes in

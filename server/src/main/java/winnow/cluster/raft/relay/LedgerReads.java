@@ -13,8 +13,8 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.host.Request;
-import winnow.cluster.raft.Refusals;
-import winnow.cluster.raft.Voters;
+import winnow.cluster.raft.log.Refusals;
+import winnow.cluster.raft.log.Voters;
 import winnow.cluster.raft.membership.Roster;
 import winnow.cluster.raft.relay.ReadPoll.Answer;
 import winnow.cluster.raft.relay.ReadPoll.Claim;
@@ -107,7 +107,7 @@ public final class LedgerReads {
     synchronized (this) {
       route = changed;
       quickest = List.of();
-      attempt = asked.isEmpty() ? null : plan();
+      attempt = asked.isEmpty() ? null : plan(true);
     }
     send(attempt);
   }
@@ -135,7 +135,7 @@ public final class LedgerReads {
       ticking = true;
       timers.after(TICK_MILLIS, this::tick);
     }
-    return plan();
+    return plan(false);
   }
 
   private void endRest() {
@@ -148,14 +148,19 @@ public final class LedgerReads {
   }
 
   /** Earlier attempts stay in the race, so that a slow network gets an answer through. */
-  private Attempt plan() {
+  private Attempt plan(boolean isRepeat) {
     if (open != null) {
       asked.addLast(open);
       open = null;
     }
     attemptAtMillis = host.nowMillis();
     // A node that reaches the leader but too few voters has the leader poll them, every other try.
-    viaLeader = !viaLeader && retryMillis == MAX_RETRY_MILLIS && route.leader() != roster.self();
+    // A first try never does, or a leader that is slow would get more to do.
+    viaLeader =
+        isRepeat
+            && !viaLeader
+            && retryMillis == MAX_RETRY_MILLIS
+            && route.leader() != roster.self();
     List<Integer> polled =
         !polls() || viaLeader ? List.of() : quickest.isEmpty() ? everyVoter() : quickest;
     return new Attempt(asked.getLast().number(), polled, route.parent());
@@ -213,7 +218,7 @@ public final class LedgerReads {
       }
       if (quickest.isEmpty()
           && isWaiting(upTo)
-          && poll.backers().stream().noneMatch(roster.cluster()::lags)) {
+          && poll.backers().stream().noneMatch(roster.cluster()::isSlow)) {
         quickest = poll.backers();
       }
     }
@@ -258,7 +263,7 @@ public final class LedgerReads {
       } else if (now - attemptAtMillis >= host.patience().millis(retryMillis)) {
         retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
         quickest = List.of();
-        attempt = plan();
+        attempt = plan(true);
       }
       ticking = !asked.isEmpty();
       if (ticking) {

@@ -17,10 +17,10 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.EntrySize;
-import winnow.cluster.raft.Image;
-import winnow.cluster.raft.Proposal;
-import winnow.cluster.raft.Refusals;
-import winnow.cluster.raft.Submissions;
+import winnow.cluster.raft.log.Image;
+import winnow.cluster.raft.log.Proposal;
+import winnow.cluster.raft.log.Refusals;
+import winnow.cluster.raft.log.Submissions;
 
 /** Sends proposals up the relay tree, again and again, until their outcome shows in the history. */
 public final class Proposer {

@@ -4,9 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import winnow.cluster.raft.Incarnation;
-import winnow.cluster.raft.Lineage;
-import winnow.cluster.raft.Voters;
+import winnow.cluster.raft.log.Incarnation;
+import winnow.cluster.raft.log.Lineage;
+import winnow.cluster.raft.log.Voters;
 
 /**
  * One attempt to learn how far the ledger was committed when the attempt began.

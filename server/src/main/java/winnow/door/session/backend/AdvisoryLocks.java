@@ -20,8 +20,6 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LockCommand;
 import winnow.cluster.ledger.LockCommand.Hold;
 import winnow.cluster.ledger.Premise;
-import winnow.door.session.Session;
-import winnow.door.session.transaction.Outcomes;
 
 /**
  * The exclusive advisory locks of this node's sessions, which migration tools take. The ledger
@@ -77,7 +75,7 @@ public final class AdvisoryLocks {
   }
 
   /** Waits for the lock; without end if the timeout is 0. */
-  public void lock(Session session, String key, boolean forTransaction, long timeoutMillis) {
+  public void lock(SessionState session, String key, boolean forTransaction, long timeoutMillis) {
     long start = host.nowMillis();
     List<Hold> told = List.of();
     try {
@@ -111,8 +109,8 @@ public final class AdvisoryLocks {
     }
   }
 
-  public boolean tryLock(Session session, String key, boolean forTransaction) {
-    LedgerState state = session.transaction().catchUp();
+  public boolean tryLock(SessionState session, String key, boolean forTransaction) {
+    LedgerState state = session.catchUp();
     Claim claim = claims(session.id()).get(key);
     if (claim == null) {
       if (claims(session.id()).size() == MAX_PER_SESSION) {
@@ -125,7 +123,7 @@ public final class AdvisoryLocks {
         return false;
       }
       bySession.computeIfAbsent(session.id(), _ -> new ConcurrentHashMap<>()).put(key, claim);
-      session.transaction().readAtLeast(ledger.state().order().numbered());
+      session.readAtLeast(ledger.state().order().numbered());
     }
     if (forTransaction && claim.forTransaction == 0) {
       claim.forTransaction = takings.incrementAndGet();

@@ -9,13 +9,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Right;
-import winnow.door.session.Session;
-import winnow.door.session.Variable;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.Roles;
+import winnow.door.session.setting.Variable;
 import winnow.door.session.socket.Pipe;
 import winnow.query.plan.Caller;
 import winnow.query.sql.syntax.Sql;
@@ -28,7 +27,8 @@ public final class Backend implements Caller, AutoCloseable {
   private static final long ORPHAN_MILLIS = 500;
 
   private static final Pattern SECRET =
-      Pattern.compile("(?is)(\\b(?:create|alter)\\b.*?(?:password|secret|jaas)).*");
+      Pattern.compile(
+          "(?is)(\\b(?:create|alter)\\b.*?(?:password|secret|jaas|access_key|session_token)).*");
 
   /** One row of {@code pg_stat_activity}. Times are in milliseconds, and 0 stands for none. */
   public record Activity(
@@ -66,7 +66,7 @@ public final class Backend implements Caller, AutoCloseable {
   }
 
   private final Backends all;
-  private final Session session;
+  private final SessionState session;
   private final Pipe pipe;
   private final int pid;
   private final int secret;
@@ -82,12 +82,12 @@ public final class Backend implements Caller, AutoCloseable {
   private byte[] query = {};
   private @Nullable String listedQuery;
   private String application;
-  private Session.@Nullable Status idleStatus = Session.Status.IDLE;
+  private @Nullable TransactionStatus idleStatus = TransactionStatus.IDLE;
   private long transactionMillis;
   private long queryMillis;
   private long changeMillis;
 
-  Backend(Backends all, Session session, Pipe pipe, int pid, int secret) {
+  Backend(Backends all, SessionState session, Pipe pipe, int pid, int secret) {
     this.all = all;
     this.session = session;
     this.pipe = pipe;
@@ -146,7 +146,7 @@ public final class Backend implements Caller, AutoCloseable {
     idleStatus = session.status();
     application = session.variables().get("application_name");
     changeMillis = all.wallMillis();
-    transactionMillis = idleStatus == Session.Status.IDLE ? 0 : transactionMillis;
+    transactionMillis = idleStatus == TransactionStatus.IDLE ? 0 : transactionMillis;
   }
 
   synchronized Activity activity(int node) {
@@ -209,7 +209,7 @@ public final class Backend implements Caller, AutoCloseable {
 
   /** Asks a majority, since this node may not have heard of a REVOKE. */
   private boolean isAdminNow() {
-    session.transaction().catchUp();
+    session.catchUp();
     return access().may(Right.ADMIN);
   }
 

@@ -15,13 +15,12 @@ import winnow.base.host.Request;
 import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Member;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.StoredRole;
-import winnow.door.session.Session;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.Roles;
 import winnow.door.session.socket.PausedReaders;
@@ -93,7 +92,7 @@ public final class Backends {
   }
 
   /** Refuses a client whose role has as many here as it may. The caller closes it. */
-  public synchronized Backend add(Session session, Pipe pipe) {
+  public synchronized Backend add(SessionState session, Pipe pipe) {
     requireRoom(session);
     int pid;
     do {
@@ -108,7 +107,7 @@ public final class Backends {
   }
 
   /** As PostgreSQL's superuser, an admin has no limit, and so cannot be locked out. */
-  private void requireRoom(Session session) {
+  private void requireRoom(SessionState session) {
     Roles.Role role = session.role();
     int limit =
         role == null || role.may(Right.ADMIN) ? StoredRole.UNLIMITED : role.own().connectionLimit();

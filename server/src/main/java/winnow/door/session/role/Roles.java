@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.RoleCommand;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.StoredRole;
 

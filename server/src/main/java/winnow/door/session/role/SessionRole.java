@@ -1,8 +1,10 @@
 package winnow.door.session.role;
 
-import winnow.cluster.ledger.Catalog;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
-import winnow.door.session.Session;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.door.session.role.Roles.Role;
 
 /**
@@ -13,20 +15,39 @@ public final class SessionRole {
   private Catalog seen;
   private Access access;
 
-  /** Refuses a login whose password was checked against a role that has been replaced since. */
-  public SessionRole(Session.Login login, LedgerState state) {
+  /**
+   * Refuses a login whose password was checked against a role that has been replaced since, and one
+   * that its role does not allow at this time.
+   */
+  public SessionRole(Login login, LedgerState state, long wallMillis) {
     Verifier proof = login.proof();
     if (proof != null && !Roles.hasVerifier(state, login.user(), proof)) {
       throw Roles.wrongPassword(login.user());
     }
     seen = state.catalog();
     Role role = Roles.find(seen, login.user());
+    if (role != null) {
+      requireMayLogIn(role.own(), wallMillis);
+    }
     access =
         new Access(
             login.user(),
             role,
             role == null && proof == null,
             login.unconfirmed() ? Roles.storedVerifier(seen, login.user()) : null);
+  }
+
+  /** It comes after the password's check, so only one who knows that learns the reason. */
+  private static void requireMayLogIn(StoredRole role, long wallMillis) {
+    if (role.barred()) {
+      throw new WinnowException(
+          new SqlState("28000"), "role \"" + role.name() + "\" is not permitted to log in");
+    } else if (role.validUntilMicros() != null && role.validUntilMicros() < wallMillis * 1000) {
+      throw new WinnowException(
+          SqlState.BAD_PASSWORD,
+          "the password of role \"" + role.name() + "\" has expired",
+          "An admin can move its VALID UNTIL.");
+    }
   }
 
   public Access in(Catalog catalog) {

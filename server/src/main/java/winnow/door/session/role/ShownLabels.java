@@ -7,9 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
-import winnow.door.session.Session;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /**
  * The labels of metrics as one role may see them. A table, role or subscription that listings keep
@@ -20,9 +19,9 @@ import winnow.door.session.Session;
 public record ShownLabels(Catalog shown) {
   private static final Pattern LABEL = Pattern.compile("(\\w+)=\"((?:[^\"\\\\]|\\\\.)*+)\"");
 
-  public static ShownLabels of(Session.Login login, LedgerState state) {
+  public static ShownLabels of(Login login, LedgerState state, long wallMillis) {
     Catalog catalog = state.catalog();
-    return new ShownLabels(new SessionRole(login, state).in(catalog).shown(catalog));
+    return new ShownLabels(new SessionRole(login, state, wallMillis).in(catalog).shown(catalog));
   }
 
   public String value(String label, String value) {
@@ -60,7 +59,8 @@ public record ShownLabels(Catalog shown) {
     return hidden ? "$1=\"\"" : "$0";
   }
 
-  private boolean seesAll() {
+  /** Whether its role has a right on all tables. */
+  public boolean seesAll() {
     return !shown.properties().containsKey(Access.PARTIAL);
   }
 }

@@ -37,6 +37,9 @@ public final class Door implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Door.class);
   private static final int MAX_CONNECTIONS = 10_000;
 
+  /** Beyond the limit, so that an admin can get in and end the others. */
+  private static final int ADMINS_CONNECTIONS = 8;
+
   /** An idle one takes about an eighth of this, out of what the heap's shares leave. */
   private static final int HEAP_PER_CONNECTION = 64 << 10;
 
@@ -184,10 +187,11 @@ public final class Door implements AutoCloseable {
     }
   }
 
-  synchronized void admit(Pipe pipe) {
+  synchronized void admit(Pipe pipe, boolean admin) {
     requireOpen();
     Channel channel = pipe.channel();
-    if (admitted.size() >= maxConnections && !admitted.containsKey(channel)) {
+    int most = admin ? maxConnections + ADMINS_CONNECTIONS : maxConnections;
+    if (admitted.size() >= most && !admitted.containsKey(channel)) {
       throw new WinnowException(
           new SqlState("53300"),
           "sorry, too many clients already: this node takes " + maxConnections,

@@ -98,8 +98,8 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   }
 
   /** Counts the connection as logged in, or refuses it if the node has too many. */
-  public void admit() {
-    door.admit(this);
+  public void admit(boolean admin) {
+    door.admit(this, admin);
     admitted = true;
   }
 
@@ -203,6 +203,13 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     }
     takenBytes = size(message);
     return message;
+  }
+
+  /** Whether {@link #take} would not wait, after at most this long. */
+  public boolean awaitNews(long millis) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+    await(() -> hasNews() || !wakeBy(deadlineNanos), FOREVER, 0);
+    return hasNews();
   }
 
   /** Has {@link #awaitWake} look again. Safe from any thread. */

@@ -7,8 +7,9 @@ import winnow.query.sql.syntax.Sql;
 
 /** One value in the rows of an INSERT. All but expressions are evaluated without the engine. */
 public sealed interface Cell {
-  /** NULL or DEFAULT, which are the same where no column has a default. */
   record Null() implements Cell {}
+
+  record Default() implements Cell {}
 
   /**
    * A constant.

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.door.session.syntax.Statement.Definition;
 import winnow.query.sql.syntax.Lexer;
 import winnow.query.sql.syntax.Sql;
@@ -19,6 +21,10 @@ record DefinitionGrammar(Tokens in) {
   Statement parse(String verb, int start) {
     if (verb.equals("alter") && in.accept("cluster")) {
       return alterCluster();
+    }
+    if (verb.matches("create|alter|drop") && in.accept("sink")) {
+      Statement.SinkChange change = new SinkGrammar(in).parse(verb);
+      return new Statement.OfSink(change, shown(in.lexer().since(start), true));
     }
     boolean secret = in.sees("role") || in.sees("user") || in.sees("subscription");
     Definition change = change(verb);
@@ -49,7 +55,10 @@ record DefinitionGrammar(Tokens in) {
     for (Lexer at = new Lexer(text); at.sort() != Sort.END; at.advance()) {
       shown.append(at.start() > end ? " " : "");
       shown.append(hides && !at.is('=') && !at.is("null") ? "'***'" : at.text());
-      hides = secret && (at.value().matches("(?i)(registry_)?password") || (hides && at.is('=')));
+      hides =
+          secret
+              && (at.value().matches("(?i)(registry_)?password|(access|secret)_key|session_token")
+                  || (hides && at.is('=')));
       end = at.text().to();
       if (shown.codePointCount(0, shown.length()) > MAX_LOGGED_CHARACTERS) {
         return shown.substring(0, shown.offsetByCodePoints(0, MAX_LOGGED_CHARACTERS)) + "...";
@@ -107,9 +116,30 @@ record DefinitionGrammar(Tokens in) {
     return options;
   }
 
+  /** The usual error would quote what may be a key. */
+  private Statement.Definition setStorage() {
+    try {
+      String url = in.string();
+      Map<String, String> options = in.accept("with") ? options(in, "take_over"::equals) : Map.of();
+      in.require(in.atEnd());
+      return new Statement.SetStorage(url, options);
+    } catch (WinnowException _) {
+      throw new WinnowException(
+          SqlState.SYNTAX_ERROR,
+          "syntax error in ALTER CLUSTER SET STORAGE",
+          "Write SET STORAGE 's3://bucket/prefix' WITH (name 'value', ...), with each option once.");
+    }
+  }
+
   private Statement.Definition alterCluster() {
     if (in.accept("set", "tolerate")) {
       return new Statement.Tolerate(in.integer());
+    }
+    if (in.accept("set", "storage")) {
+      return setStorage();
+    }
+    if (in.accept("reset", "storage")) {
+      return new Statement.ResetStorage();
     }
     if (in.accept("finalize", "upgrade")) {
       return new Statement.FinalizeUpgrade();

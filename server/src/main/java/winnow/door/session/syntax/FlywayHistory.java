@@ -35,6 +35,7 @@ public final class FlywayHistory {
         Sql.of(row.substring(0, Math.max(0, row.length() - 1)) + ", now())"),
         true,
         insert.parameters(),
-        insert.conflictTarget());
+        insert.conflictTarget(),
+        insert.returning());
   }
 }

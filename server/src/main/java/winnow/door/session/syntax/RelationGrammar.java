@@ -1,18 +1,21 @@
 package winnow.door.session.syntax;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.door.copy.Target;
 import winnow.door.session.syntax.Statement.ColumnDefinition;
 import winnow.door.session.syntax.Statement.Definition;
+import winnow.query.sql.Types;
 import winnow.query.sql.syntax.QueryParser;
 import winnow.query.sql.syntax.Sql;
 import winnow.query.sql.syntax.Token.Sort;
@@ -24,11 +27,13 @@ final class RelationGrammar {
   private static final int MAX_VIEW_BYTES = 1 << 18;
   private static final String CONSTRAINTS = "The constraints are NOT NULL and one PRIMARY KEY.";
   private static final String ALTERATIONS =
-      "A table can be renamed, its columns can be added or renamed, and its options can be set."
-          + " It also takes EXPIRE BEFORE and CLOSE column BEFORE.";
+      "A table can be renamed, and its options can be set. A column can be added, renamed, widened"
+          + " or dropped, and takes DROP NOT NULL, SET DEFAULT and DROP DEFAULT."
+          + " A table also takes EXPIRE BEFORE and CLOSE column BEFORE.";
 
   private final Tokens in;
   private List<String> key = List.of();
+  private final Map<String, Cell.Literal> defaults = new HashMap<>();
   private boolean timeHasDefault;
 
   RelationGrammar(Tokens in) {
@@ -38,7 +43,11 @@ final class RelationGrammar {
   Definition parse(String verb) {
     boolean replace = verb.equals("create") && in.accept("or", "replace");
     if (verb.equals("create") && !replace && in.accept("index")) {
-      return index();
+      return createIndex();
+    } else if (verb.equals("create") && in.sees("unique", "index")) {
+      throw Tokens.unsupported("CREATE UNIQUE INDEX", "Only the primary key is kept unique.");
+    } else if (verb.equals("drop") && in.accept("index")) {
+      return dropIndexes();
     }
     if (verb.equals("refresh")) {
       return refresh();
@@ -67,15 +76,41 @@ final class RelationGrammar {
     };
   }
 
-  private Definition index() {
-    if (!in.peek(1).is("on")) {
-      throw Statement.AddIndex.refusal(false);
-    }
-    in.identifier();
+  /** Making an index stops no feed, so CONCURRENTLY changes nothing. */
+  private Definition createIndex() {
+    in.accept("concurrently");
+    boolean ifNotExists = in.accept("if", "not", "exists");
+    String name = ifNotExists || !in.sees("on") ? in.identifier() : null;
     in.expect("on");
+    in.accept("only");
     String table = in.relation();
-    in.rest();
-    return new Statement.AddIndex(table, List.of());
+    if (in.accept("using") && !in.acceptAny("btree", "hash")) {
+      throw in.unsupportedHere("an index that uses ", null);
+    }
+    List<String> columns = in.inParentheses(() -> in.shortList(this::indexedColumn));
+    if (!in.atEnd()) {
+      throw in.unsupportedHere("an index with ", null);
+    }
+    return new Statement.CreateIndex(name, ifNotExists, table, columns);
+  }
+
+  /** An index serves every order of a column alike. */
+  private String indexedColumn() {
+    if (in.sees("(") || in.peek(1).is("(")) {
+      throw Tokens.unsupported("an index on an expression");
+    }
+    String name = in.identifier();
+    in.acceptAny("asc", "desc");
+    in.require(!in.accept("nulls") || in.acceptAny("first", "last"));
+    return name;
+  }
+
+  private Definition dropIndexes() {
+    in.accept("concurrently");
+    boolean ifExists = in.accept("if", "exists");
+    List<String> names = in.shortList(in::relation);
+    in.acceptAny("restrict", "cascade");
+    return new Statement.DropIndexes(names, ifExists);
   }
 
   private Definition refresh() {
@@ -139,7 +174,7 @@ final class RelationGrammar {
     acceptKey();
     Map<String, String> options = in.accept("with") ? options() : Map.of();
     if (in.accept("as")) {
-      refuseDefault();
+      refuseDefault("CREATE TABLE ... AS");
       Tokens rest = new Tokens(Script.query(in.rest()));
       String query = query(rest);
       boolean withData = rest.accept("with", "data") || !rest.accept("with", "no", "data");
@@ -151,10 +186,11 @@ final class RelationGrammar {
     }
     List<Field> fields = columns.stream().map(RelationGrammar::typed).toList();
     if (timeHasDefault && key.isEmpty() && FlywayHistory.is(fields)) {
-      return TableShapes.table(name, fields, List.of(FlywayHistory.KEY), options, ifNotExists);
+      key = List.of(FlywayHistory.KEY);
+    } else if (timeHasDefault) {
+      throw notConstant();
     }
-    refuseDefault();
-    return TableShapes.table(name, fields, key, options, ifNotExists);
+    return TableShapes.table(name, fields, key, defaults, options, ifNotExists);
   }
 
   private Map<String, String> options() {
@@ -201,20 +237,48 @@ final class RelationGrammar {
       } else if (name.equals(FlywayHistory.TIME) && in.accept("default", "now", "(", ")")) {
         timeHasDefault = true;
       } else if (in.accept("collate")) {
-        in.accept("pg_catalog", ".");
-        if (!Set.of("C", "POSIX").contains(in.identifier())) {
-          throw Tokens.unsupported("a collation other than \"C\"");
-        }
-      } else if (!in.accept("null") && !in.accept("default", "null")) {
+        collation();
+      } else if (in.accept("default")) {
+        Cell.Literal value = defaultValue();
+        defaults.compute(name, (_, _) -> value);
+      } else if (!in.accept("null")) {
         throw in.unsupportedHere("a column with ", CONSTRAINTS);
       }
     }
     return new ColumnDefinition(name, type, notNull);
   }
 
-  private void refuseDefault() {
-    if (timeHasDefault) {
-      throw Tokens.unsupported("a column with DEFAULT", CONSTRAINTS);
+  private void collation() {
+    in.accept("pg_catalog", ".");
+    if (!Set.of("C", "POSIX").contains(in.identifier())) {
+      throw Tokens.unsupported("a collation other than \"C\"");
+    }
+  }
+
+  /** Null for NULL. */
+  private Cell.@Nullable Literal defaultValue() {
+    Cell value = ValueRows.constant(in);
+    if (value == null
+        || !(in.atEnd() || in.sees(",") || in.sees(")") || in.peek().sort() == Sort.WORD)) {
+      throw notConstant();
+    }
+    // Its text would otherwise lie in the buffer that the statement came in.
+    return value instanceof Cell.Literal literal
+        ? new Cell.Literal(Sql.of(literal.text().toString()), literal.type())
+        : null;
+  }
+
+  private static WinnowException notConstant() {
+    return Tokens.unsupported(
+        "a DEFAULT that is no constant",
+        "A resend must get the same values as its first row. arrival_time(_seq) tells when a row came.");
+  }
+
+  private void refuseDefault(String statement) {
+    if (timeHasDefault || !defaults.isEmpty()) {
+      throw Tokens.unsupported(
+          statement + " with a DEFAULT",
+          "A default fills only rows that come after it. Follow this with ALTER COLUMN ... SET DEFAULT.");
     }
   }
 
@@ -266,9 +330,9 @@ final class RelationGrammar {
       in.expect("add", "constraint");
       in.identifier();
       in.require(acceptKey());
-      return new Statement.AddIndex(name, key);
+      return new Statement.AddKey(name, key);
     }
-    return new Statement.AddColumns(name, ifExists, in.shortList(this::newColumn));
+    return new Statement.AlterColumns(name, ifExists, in.shortList(this::columnChange));
   }
 
   private String cutOff() {
@@ -284,17 +348,62 @@ final class RelationGrammar {
     return value;
   }
 
-  private Statement.NewColumn newColumn() {
-    if (!in.accept("add")) {
-      throw in.unsupportedHere("ALTER TABLE ... ", ALTERATIONS);
+  private Statement.ColumnChange columnChange() {
+    if (in.accept("add")) {
+      return newColumn();
     }
+    boolean drops = in.accept("drop");
+    if (!drops && !in.accept("alter")) {
+      throw in.unsupportedHere("ALTER TABLE ... ", ALTERATIONS);
+    } else if (in.sees("constraint")) {
+      throw in.unsupportedHere("ALTER TABLE ... " + (drops ? "DROP " : "ALTER "), ALTERATIONS);
+    }
+    in.accept("column");
+    boolean ifExists = drops && in.accept("if", "exists");
+    String column = in.identifier();
+    if (drops) {
+      return new Statement.DropColumn(
+          column, ifExists, !in.accept("restrict") && in.accept("cascade"));
+    } else if (in.accept("type") || in.accept("set", "data", "type")) {
+      return new Statement.SetType(column, newType(column));
+    } else if (in.accept("drop", "not", "null")) {
+      return new Statement.SetNotNull(column, false);
+    } else if (in.accept("set", "not", "null")) {
+      return new Statement.SetNotNull(column, true);
+    } else if (in.accept("drop", "default")) {
+      return new Statement.SetDefault(column, null);
+    } else if (in.accept("set", "default")) {
+      return new Statement.SetDefault(column, defaultValue());
+    }
+    String verb = in.accept("set") ? "SET " : in.accept("drop") ? "DROP " : "";
+    throw in.unsupportedHere("ALTER COLUMN ... " + verb, ALTERATIONS);
+  }
+
+  /** Tools that write migrations spell out the cast that is made anyway. */
+  private Type newType(String column) {
+    Type type = TableShapes.type(TypeParser.type(in));
+    if (in.accept("collate")) {
+      collation();
+    }
+    if (in.accept("using")
+        && !(in.seesName()
+            && in.identifier().equals(column)
+            && (!in.accept("::") || Types.resolve(TypeParser.type(in)).equals(type))
+            && (in.atEnd() || in.sees(",")))) {
+      throw Tokens.unsupported(
+          "ALTER COLUMN ... USING an expression", "No stored row is ever rewritten.");
+    }
+    return type;
+  }
+
+  private Statement.NewColumn newColumn() {
     if (in.sees("constraint") || in.sees("primary") || in.sees("unique")) {
       throw in.unsupportedHere("ALTER TABLE ... ADD ", ALTERATIONS);
     }
     in.accept("column");
     boolean ifNotExists = in.accept("if", "not", "exists");
     Field field = typed(column());
-    refuseDefault();
+    refuseDefault("ADD COLUMN");
     if (field.notNull() || !key.isEmpty()) {
       throw Tokens.unsupported(
           "adding a NOT NULL or key column", "Earlier rows read as NULL in a new column.");

@@ -1,7 +1,7 @@
 package winnow.door.session.syntax;
 
 import java.util.Locale;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.View;
 
 /** What a statement takes a name to stand for. */
 public enum RelationKind {

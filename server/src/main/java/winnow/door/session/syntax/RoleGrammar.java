@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.door.session.syntax.Statement.Definition;
 import winnow.query.sql.syntax.Tokens;
 
@@ -27,28 +27,36 @@ record RoleGrammar(Tokens in) {
   }
 
   private Definition create(String name) {
-    String password = null;
-    boolean login = true;
-    int limit = StoredRole.UNLIMITED;
     List<String> rights = new ArrayList<>();
+    return new Statement.CreateRole(options(name, () -> acceptsRights(rights)), rights);
+  }
+
+  private boolean acceptsRights(List<String> rights) {
+    if (in.accept("in", "role")) {
+      return rights.addAll(in.identifiers());
+    }
+    return in.accept("superuser")
+        ? rights.add("admin")
+        : in.acceptAny("inherit", "nosuperuser", "nocreatedb", "nocreaterole");
+  }
+
+  private Statement.RoleOptions options(String name, BooleanSupplier acceptsOther) {
+    Statement.SetPassword password = null;
+    Integer limit = null;
+    Boolean login = null;
+    String validUntil = null;
     while (!in.atEnd()) {
-      if (in.accept("in", "role")) {
-        rights.addAll(in.identifiers());
-      } else if (in.accept("superuser")) {
-        rights.add("admin");
-      } else if (in.accept("connection", "limit")) {
+      if (in.accept("connection", "limit")) {
         limit = connectionLimit();
-      } else if (in.accept("nologin")) {
-        login = false;
-      } else if (!in.acceptAny("login", "inherit", "nosuperuser", "nocreatedb", "nocreaterole")) {
-        password = password();
+      } else if (in.sees("login") || in.sees("nologin")) {
+        login = in.take().is("login");
+      } else if (in.accept("valid", "until")) {
+        validUntil = in.string();
+      } else if (!acceptsOther.getAsBoolean()) {
+        password = new Statement.SetPassword(name, password());
       }
     }
-    if (!login && password != null) {
-      throw Tokens.unsupported(
-          "NOLOGIN with a password", "A role without a password cannot log in.");
-    }
-    return new Statement.CreateRole(name, password, rights, limit);
+    return new Statement.RoleOptions(name, password, limit, login, validUntil);
   }
 
   private int connectionLimit() {
@@ -63,23 +71,28 @@ record RoleGrammar(Tokens in) {
   }
 
   private Definition alter(String name) {
-    if (in.accept("connection", "limit")) {
-      return new Statement.LimitConnections(name, connectionLimit());
-    }
     Statement.Assign setting =
         in.accept("set")
             ? SessionGrammar.assignment(in, false)
             : in.accept("reset") ? SessionGrammar.reset(in) : null;
-    return setting == null
-        ? new Statement.SetPassword(name, password())
-        : new Statement.SetForRole(name, setting.name(), setting.value());
+    if (setting != null) {
+      return new Statement.SetForRole(name, setting.name(), setting.value());
+    }
+    in.require(!in.atEnd());
+    Statement.RoleOptions options = options(name, () -> false);
+    Statement.SetPassword password = options.password();
+    return password != null
+            && options.equals(new Statement.RoleOptions(name, password, null, null, null))
+        ? password
+        : options;
   }
 
   private @Nullable String password() {
     in.accept("encrypted");
     if (!in.accept("password")) {
       throw in.unsupportedHere(
-          "the role option ", "A role has a PASSWORD, a CONNECTION LIMIT, and rights from GRANT.");
+          "the role option ",
+          "A role has a PASSWORD, VALID UNTIL, LOGIN or NOLOGIN, a CONNECTION LIMIT, and rights from GRANT.");
     }
     return in.accept("null") ? null : in.string();
   }

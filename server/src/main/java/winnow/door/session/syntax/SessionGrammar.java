@@ -3,6 +3,8 @@ package winnow.door.session.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -11,6 +13,8 @@ import winnow.query.sql.syntax.Tokens;
 
 /** Transactions, settings and cursors, after their first word. */
 final class SessionGrammar {
+  private static final Pattern OFFSET = Pattern.compile("([+-]?)(\\d\\d?)(:[0-5]\\d)?");
+
   private SessionGrammar() {}
 
   static Statement control(String verb, Tokens in) {
@@ -88,9 +92,8 @@ final class SessionGrammar {
     if (in.accept("default") || (timeZone && in.accept("local"))) {
       return new Statement.Assign("SET", name, null, local);
     }
-    if (timeZone && in.sees("interval")) {
-      throw Tokens.unsupported(
-          "an interval as the session's time zone", "Give its hours, as in SET TIME ZONE 5.5.");
+    if (timeZone && in.accept("interval")) {
+      return new Statement.Assign("SET", name, zoneOfInterval(in), local);
     }
     List<String> values = new ArrayList<>();
     do {
@@ -98,6 +101,19 @@ final class SessionGrammar {
       values.add(sign + in.value());
     } while (in.accept(','));
     return new Statement.Assign("SET", name, String.join(", ", values), local);
+  }
+
+  /** An interval counts east, and the setting's offset west. */
+  private static String zoneOfInterval(Tokens in) {
+    Matcher offset = OFFSET.matcher(in.string().strip());
+    boolean ofMinutes = in.accept("hour", "to", "minute");
+    boolean ofHours = !ofMinutes && in.accept("hour");
+    if (!offset.matches() || (offset.group(3) == null) != ofHours) {
+      throw Tokens.unsupported(
+          "this interval as a time zone", "Write it as in INTERVAL '+05:30' HOUR TO MINUTE.");
+    }
+    String size = offset.group(2) + (ofHours ? ":00" : offset.group(3));
+    return size.matches("[0:]*") ? "UTC" : (offset.group(1).equals("-") ? "+" : "-") + size;
   }
 
   static Statement lock(Tokens in) {

@@ -5,10 +5,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
-import winnow.base.row.WinnowException;
 import winnow.door.copy.CopyOptions;
 import winnow.query.sql.syntax.Sql;
-import winnow.query.sql.syntax.Tokens;
 
 /** A parsed statement. Queries stay text, for the query engine. An empty list of columns is all. */
 public sealed interface Statement {
@@ -29,8 +27,12 @@ public sealed interface Statement {
       Sql source,
       boolean values,
       int parameters,
-      List<String> conflictTarget)
+      List<String> conflictTarget,
+      @Nullable Returning returning)
       implements Statement {}
+
+  /** A select list, over an INSERT's table under this name. */
+  record Returning(String list, String alias) {}
 
   record CopyIn(String table, List<String> columns, CopyOptions options, boolean fromAdbc)
       implements Statement {}
@@ -45,6 +47,7 @@ public sealed interface Statement {
       String name,
       List<Field> fields,
       List<Integer> key,
+      Map<String, Cell.Literal> defaults,
       Map<String, String> options,
       boolean ifNotExists)
       implements Definition {}
@@ -110,31 +113,48 @@ public sealed interface Statement {
   record ClosePeriod(String table, boolean ifExists, String column, String before)
       implements Definition {}
 
-  record AddColumns(String table, boolean ifExists, List<NewColumn> columns)
+  record AlterColumns(String table, boolean ifExists, List<ColumnChange> changes)
       implements Definition {}
 
   /** ALTER TABLE ... SET or RESET, of options by lower-case name. */
   record AlterOptions(String table, boolean ifExists, Map<String, String> set, List<String> reset)
       implements Definition {}
 
-  /** ALTER TABLE ... ADD PRIMARY KEY, or without a key CREATE INDEX. See {@link FlywayHistory}. */
-  record AddIndex(String table, List<String> key) implements Definition {
-    public static WinnowException refusal(boolean key) {
-      return Tokens.unsupported(
-          key ? "ALTER TABLE ... ADD CONSTRAINT" : "CREATE INDEX",
-          "The primary key is given in CREATE TABLE, and is the one index.");
-    }
-  }
+  /** ALTER TABLE ... ADD PRIMARY KEY. See {@link FlywayHistory}. */
+  record AddKey(String table, List<String> key) implements Definition {}
 
-  record NewColumn(Field field, boolean ifNotExists) {}
-
-  record CreateRole(
-      String name, @Nullable String password, List<String> rights, int connectionLimit)
+  record CreateIndex(@Nullable String name, boolean ifNotExists, String table, List<String> columns)
       implements Definition {}
 
-  record SetPassword(String name, @Nullable String password) implements Definition {}
+  record DropIndexes(List<String> names, boolean ifExists) implements Definition {}
 
-  record LimitConnections(String role, int most) implements Definition {}
+  /** One action of an ALTER TABLE. */
+  sealed interface ColumnChange {}
+
+  record NewColumn(Field field, boolean ifNotExists) implements ColumnChange {}
+
+  record DropColumn(String column, boolean ifExists, boolean cascade) implements ColumnChange {}
+
+  record SetType(String column, Type type) implements ColumnChange {}
+
+  record SetNotNull(String column, boolean notNull) implements ColumnChange {}
+
+  /** A null value removes the default. */
+  record SetDefault(String column, Cell.@Nullable Literal value) implements ColumnChange {}
+
+  record CreateRole(RoleOptions options, List<String> rights) implements Definition {}
+
+  /** What CREATE or ALTER ROLE says of a role's logins. It does not mention what is null. */
+  record RoleOptions(
+      String name,
+      @Nullable SetPassword password,
+      @Nullable Integer connectionLimit,
+      @Nullable Boolean login,
+      @Nullable String validUntil)
+      implements Definition {}
+
+  /** With no other option, which a role may do for itself. */
+  record SetPassword(String name, @Nullable String password) implements Definition {}
 
   record DropRoles(List<String> names, boolean ifExists) implements Definition {}
 
@@ -164,10 +184,60 @@ public sealed interface Statement {
 
   record DropSubscription(String name, boolean ifExists) implements Definition {}
 
+  /** A change to a sink, with its text for the log of changes. */
+  record OfSink(SinkChange change, String text) implements Definition {}
+
+  /** It is never part of a transaction. */
+  sealed interface SinkChange {
+    String name();
+
+    default String tag() {
+      return switch (this) {
+        case CreateSink _ -> "CREATE SINK";
+        case EnableSink _ -> "ALTER SINK";
+        case DropSink _ -> "DROP SINK";
+      };
+    }
+  }
+
+  /**
+   * Options are by lower-case name.
+   *
+   * @param place Kafka's brokers, or without a topic the URL of an Iceberg table
+   */
+  record CreateSink(
+      String name,
+      boolean ifNotExists,
+      String table,
+      String place,
+      @Nullable String topic,
+      Map<String, String> options)
+      implements SinkChange {
+    @Override
+    public String toString() {
+      return tag();
+    }
+  }
+
+  record EnableSink(String name, boolean enabled) implements SinkChange {}
+
+  record DropSink(String name, boolean ifExists) implements SinkChange {}
+
   record Tolerate(int nodes) implements Definition {}
 
   /** ALTER CLUSTER FINALIZE UPGRADE. */
   record FinalizeUpgrade() implements Definition {}
+
+  /** ALTER CLUSTER SET STORAGE. */
+  record SetStorage(String url, Map<String, String> options) implements Definition {
+    @Override
+    public String toString() {
+      return "SET STORAGE";
+    }
+  }
+
+  /** ALTER CLUSTER RESET STORAGE. */
+  record ResetStorage() implements Definition {}
 
   /** ALTER CLUSTER CONFIRM TIME. */
   record ConfirmTime() implements Definition {}

@@ -10,7 +10,7 @@ import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Relations;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.door.session.syntax.Statement.ColumnDefinition;
 import winnow.query.sql.Types;
 import winnow.query.sql.syntax.Term.TypeName;
@@ -31,6 +31,7 @@ public final class TableShapes {
       String name,
       List<Field> columns,
       List<String> key,
+      Map<String, Cell.Literal> defaults,
       Map<String, String> options,
       boolean ifNotExists) {
     List<Field> fields =
@@ -42,7 +43,7 @@ public final class TableShapes {
                         : field)
             .toList();
     return new Statement.CreateTable(
-        name, fields, keyPositions(name, fields, key), options, ifNotExists);
+        name, fields, keyPositions(name, fields, key), Map.copyOf(defaults), options, ifNotExists);
   }
 
   /** The table for a query that has these columns. */
@@ -62,7 +63,8 @@ public final class TableShapes {
               given.type() != null ? given.type() : holding(field),
               given.notNull()));
     }
-    return table(create.name(), fields, create.key(), create.options(), create.ifNotExists());
+    return table(
+        create.name(), fields, create.key(), Map.of(), create.options(), create.ifNotExists());
   }
 
   /** A type for a query's column that rounds none of its values. */
@@ -73,7 +75,8 @@ public final class TableShapes {
         && type.scale() != Type.ANY
         && type.scale() < Type.MAX_STORED_DIGITS) {
       return Type.numeric(Type.MAX_STORED_DIGITS, type.scale());
-    } else if (type.kind() == Kind.CHAR && type.precision() == Type.ANY) {
+    } else if ((type.kind() == Kind.CHAR && type.precision() == Type.ANY)
+        || type.equals(Type.INT2_VECTOR)) {
       return Type.TEXT;
     } else if (!isStorable(type)) {
       throw Tokens.unsupported(

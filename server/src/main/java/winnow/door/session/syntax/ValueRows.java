@@ -17,6 +17,7 @@ import winnow.query.sql.syntax.TypeParser;
 /** Parses the rows after VALUES one at a time, so that a huge INSERT needs no syntax tree. */
 public final class ValueRows {
   private static final Cell NULL = new Cell.Null();
+  private static final Cell DEFAULT = new Cell.Default();
   private static final int MAX_PARENTHESES = 2;
 
   private final Tokens in;
@@ -29,7 +30,11 @@ public final class ValueRows {
   private record Spelling(Sql text, Type type) {}
 
   public ValueRows(Sql rows, int maxWidth) {
-    in = new Tokens(rows);
+    this(new Tokens(rows), maxWidth);
+  }
+
+  private ValueRows(Tokens in, int maxWidth) {
+    this.in = in;
     lexer = in.lexer();
     this.maxWidth = maxWidth;
     spellings = new Spelling[maxWidth];
@@ -40,6 +45,12 @@ public final class ValueRows {
     ValueRows rows = new ValueRows(rest, width);
     rows.width = width;
     return rows;
+  }
+
+  /** Takes one constant or NULL. Gives null if something else comes. */
+  static @Nullable Cell constant(Tokens in) {
+    Cell cell = new ValueRows(in, 1).simple(0);
+    return cell instanceof Cell.Parameter ? null : cell;
   }
 
   /** The next row, or null after the last. All rows are equally long. */
@@ -70,7 +81,7 @@ public final class ValueRows {
 
   private Cell cell() {
     int start = lexer.start();
-    Cell simple = in.accept("default") ? NULL : simple(0);
+    Cell simple = in.accept("default") ? DEFAULT : simple(0);
     if (simple != null && atCellEnd()) {
       return simple;
     }

@@ -9,6 +9,8 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.door.copy.CopyOptions;
 import winnow.query.sql.syntax.Lexer;
+import winnow.query.sql.syntax.QueryParser;
+import winnow.query.sql.syntax.QuerySyntax;
 import winnow.query.sql.syntax.Sql;
 import winnow.query.sql.syntax.Token.Sort;
 import winnow.query.sql.syntax.Tokens;
@@ -21,9 +23,7 @@ final class WriteGrammar {
     Lexer lexer = in.lexer();
     in.expect("into");
     String table = in.relation();
-    if (in.accept("as")) {
-      in.identifier();
-    }
+    String alias = in.accept("as") ? in.identifier() : table;
     int open = lexer.start();
     boolean queryInParentheses = in.accept('(') && Script.atQuery(in);
     lexer.moveTo(open);
@@ -60,12 +60,29 @@ final class WriteGrammar {
         depth += lexer.is('(') ? 1 : lexer.is(')') ? -1 : 0;
       }
     }
-    if (lexer.is("returning")) {
-      throw Tokens.unsupported(
-          "INSERT ... RETURNING", "Whether a row wins is decided after it is acknowledged.");
-    }
+    Statement.Returning returning =
+        in.accept("returning") ? new Statement.Returning(selectList(in), alias) : null;
     source = values ? source : new Sql(source.bytes(), queryStart, source.to());
-    return new Statement.Insert(table, columns, source, values, parameters, conflictTarget);
+    return new Statement.Insert(
+        table, columns, source, values, parameters, conflictTarget, returning);
+  }
+
+  private static String selectList(Tokens in) {
+    in.require(!in.atEnd() && !in.sees("distinct"));
+    String list = Script.query(in.rest());
+    Tokens alone =
+        new Tokens(
+            "SELECT " + list,
+            token -> {
+              if (token.sort() == Sort.PARAMETER) {
+                throw Tokens.unsupported("a parameter in RETURNING");
+              }
+            });
+    if (!(new QueryParser(alone).statement().body() instanceof QuerySyntax.Select select)
+        || !select.from().isEmpty()) {
+      throw new WinnowException(SqlState.SYNTAX_ERROR, "RETURNING takes only a list of values");
+    }
+    return list;
   }
 
   private static List<String> onConflict(Tokens in) {

@@ -2,8 +2,10 @@ package winnow.door.session.transaction;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.Host;
+import winnow.base.host.Request;
 import winnow.base.host.Setting;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
@@ -13,7 +15,8 @@ import winnow.cluster.ledger.OrderCommand;
 /**
  * Spares writes a linearizable read of their own, which costs more than a small statement's rows. A
  * write may rely on a read that began a moment ago, or on an entry that the leader stamped a moment
- * ago, because a change to tables or roles is acknowledged only after a longer moment.
+ * ago, because a change to tables or roles is acknowledged only after a longer moment, or once all
+ * members have it.
  *
  * <p>The clocks decide only whether such a write succeeds at its first try. A fence is committed
  * before a change that can forbid a write is acknowledged, and then the ledger numbers no rows
@@ -21,10 +24,16 @@ import winnow.cluster.ledger.OrderCommand;
  * lease.
  */
 public final class CatalogLease {
-  static final long MILLIS = 20;
+  /** It is answered once the node has applied this entry. */
+  record AwaitEntry(long index) implements Request<Boolean> {}
 
-  /** There an entry or a read takes longer than {@link #MILLIS} to reach a node. */
-  private static final long LARGE_CLUSTER_MILLIS = 200;
+  /** An entry or a read can take most of this to reach a node that is busy, or one of hundreds. */
+  static final long MILLIS = 200;
+
+  /** In a small cluster below {@link #LEVEL}, whose members cannot be asked what they have. */
+  static final long SHORT_MILLIS = 20;
+
+  private static final int LEVEL = 3;
 
   private final Host host;
   private final Ledger ledger;
@@ -33,6 +42,18 @@ public final class CatalogLease {
   public CatalogLease(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
+  }
+
+  /** Tells other nodes when this one has their changes. Once for a node. */
+  public void serve() {
+    host.network()
+        .serve(
+            AwaitEntry.class,
+            Runnable::run,
+            (_, wanted) ->
+                ledger
+                    .await(state -> state.index() >= wanted.index, outlasting(MILLIS))
+                    .thenApply(_ -> true));
   }
 
   /** A linearizable read, which also brings this node's own state up to date. */
@@ -70,12 +91,34 @@ public final class CatalogLease {
   }
 
   private void outlastLeases(long leastMillis) {
-    // The margin is for clocks that differ.
-    Uninterruptibles.sleepUninterruptibly(
-        Duration.ofMillis(Math.max(leastMillis, millis() * 3 / 2)));
+    long startMillis = host.nowMillis();
+    long millis = millis();
+    if (!host.patience().isLargeCluster() && millis == MILLIS && allMembersCatchUp()) {
+      millis = SHORT_MILLIS;
+    }
+    long endMillis = startMillis + Math.max(leastMillis, outlasting(millis));
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(endMillis - host.nowMillis()));
+  }
+
+  /** Whether they all have this node's state before a lease ends. One that is down has none. */
+  private boolean allMembersCatchUp() {
+    LedgerState state = ledger.state();
+    var answers =
+        state.cluster().members().keySet().stream()
+            .filter(id -> id != ledger.self() && state.cluster().isUp(id))
+            .map(id -> host.network().call(id, new AwaitEntry(state.index()), MILLIS))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(answers).handle((_, failure) -> failure == null).join();
+  }
+
+  /** The margin is for clocks that differ. */
+  private static long outlasting(long leaseMillis) {
+    return leaseMillis * 3 / 2;
   }
 
   private long millis() {
-    return host.patience().isLargeCluster() ? LARGE_CLUSTER_MILLIS : MILLIS;
+    return host.patience().isLargeCluster() || ledger.state().releases().level() >= LEVEL
+        ? MILLIS
+        : SHORT_MILLIS;
   }
 }

@@ -13,21 +13,22 @@ import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommand.AddColumn;
 import winnow.cluster.ledger.CatalogCommand.CreateTable;
 import winnow.cluster.ledger.CatalogCommand.DropTable;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
+import winnow.cluster.ledger.ColumnCommand;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.RelationCommand;
 import winnow.cluster.ledger.StagingCommand.Publish;
 import winnow.cluster.ledger.TableCopy;
 import winnow.cluster.ledger.TableSources;
-import winnow.cluster.ledger.old.OldCatalog;
-import winnow.door.session.Sessions;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
+import winnow.cluster.ledger.catalog.OldCatalog;
 
 /**
  * A transaction's changes to the catalog. One ledger entry makes them all when it commits. Until
@@ -39,7 +40,7 @@ public final class Changes implements AutoCloseable {
 
   private static final int MAX_CHANGES = 10_000;
 
-  private final Sessions node;
+  private final WriteServices node;
   private final List<Change> changes = new ArrayList<>();
   private final List<Table> staged = new ArrayList<>();
   private final Map<Long, Long> adopted = new HashMap<>();
@@ -56,7 +57,7 @@ public final class Changes implements AutoCloseable {
    */
   private record Change(Step step, String name, int position) {}
 
-  Changes(Sessions node) {
+  Changes(WriteServices node) {
     this.node = node;
   }
 
@@ -84,12 +85,22 @@ public final class Changes implements AutoCloseable {
                 stage(create.fields(), create.key(), create.options()).id(), create.name())
             : command;
     int position = 0;
-    if (command instanceof AddColumn add) {
-      position = CatalogCommand.find(over(node.ledger().state()), add.table()).fields().size();
-      changes.replaceAll(change -> insisting(change, add.table()));
+    Long altered = alteredBy(command);
+    if (altered != null) {
+      position = CatalogCommand.find(over(node.ledger().state()), altered).fields().size();
+      changes.replaceAll(change -> insisting(change, altered));
     }
     changes.add(new Change(new Step(kept, tolerated), name, position));
     laidOver = null;
+  }
+
+  /** The table whose columns a command changes, and perhaps adds to. */
+  private static @Nullable Long alteredBy(CatalogCommand command) {
+    return switch (command) {
+      case AddColumn add -> add.table();
+      case ColumnCommand change -> change.table();
+      default -> null;
+    };
   }
 
   /** Notes what a statement has read, after its changes have been added. */
@@ -192,13 +203,14 @@ public final class Changes implements AutoCloseable {
     state = state.with(OldCatalog.converted(state.catalog()));
     for (Change change : changes) {
       try {
-        if (change.step.command() instanceof AddColumn add
-            && CatalogCommand.find(state, add.table()).fields().size() != change.position) {
+        Long altered = alteredBy(change.step.command());
+        if (altered != null
+            && CatalogCommand.find(state, altered).fields().size() != change.position) {
           throw new WinnowException(SqlState.DUPLICATE_COLUMN, "it has added a column");
         }
         state = change.step.command().apply(state);
       } catch (WinnowException conflict) {
-        throw CatalogCommit.conflict(conflict.getMessage());
+        throw Conflicts.conflict(conflict.getMessage());
       }
     }
     return state.catalog().published().at(provisionalVersion());

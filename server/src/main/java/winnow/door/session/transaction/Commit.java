@@ -24,10 +24,10 @@ import winnow.cluster.ledger.CatalogCommit.Step;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LoadPause;
-import winnow.cluster.ledger.StagingCommand;
-import winnow.door.session.Session;
-import winnow.door.session.Sessions;
-import winnow.door.session.Variables;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
+import winnow.door.session.backend.Outcomes;
+import winnow.door.session.setting.Variables;
 import winnow.door.session.transaction.PendingRows.Chunk;
 import winnow.rows.ingest.RowWrite;
 
@@ -39,7 +39,7 @@ import winnow.rows.ingest.RowWrite;
 final class Commit {
   private static final List<Field> MARKER = List.of(new Field("marker", Type.INT8, true));
 
-  private final Sessions node;
+  private final WriteServices node;
   private final Changes changes;
   private final @Nullable PendingRows rows;
   private final RowCommit writer;
@@ -52,7 +52,7 @@ final class Commit {
    * @param atomic see {@link Variables#atomic}
    */
   Commit(
-      Sessions node,
+      WriteServices node,
       Changes changes,
       @Nullable PendingRows rows,
       RowCommit writer,
@@ -95,7 +95,7 @@ final class Commit {
       WinnowException failure = WinnowException.of(thrown);
       if (!visible && failure.state().equals(SqlState.UNDEFINED_TABLE)) {
         // Each table was there when its statement ran, so the transaction is worth another try.
-        throw CatalogCommit.conflict(failure.getMessage());
+        throw Conflicts.conflict(failure.getMessage());
       }
       throw visible && !failure.state().equals(SqlState.OUTCOME_UNKNOWN)
           ? partlyDone(failure)
@@ -115,7 +115,7 @@ final class Commit {
       } catch (WinnowException failure) {
         if (failure.state().equals(Backlog.BUSY)) {
           backlog.awaitAndHold(tried.elapsed().toMillis());
-        } else if (failure.state().equals(CatalogCommit.CONFLICT)
+        } else if (failure.state().equals(Conflicts.CONFLICT)
             && stored.isEmpty()
             && changes.adoptEquals(node.ledger().state().catalog())) {
           tables = tables();
@@ -131,7 +131,7 @@ final class Commit {
     Map<Table, List<Chunk>> made = Maps.filterKeys(tables, table -> isStaged(node, table.id()));
     // With room for a marker and its drop.
     CatalogCommit commit = changes.commit(changes.steps(), List.copyOf(tables.keySet()));
-    EntrySize.requireJointFits(tables.size() + 2, commit);
+    EntrySize.requireAtomicWriteFits(tables.size() + 2, commit);
     if (!made.isEmpty()) {
       writer.writeOutOfSight(Pieces.inOrder(made));
     }
@@ -172,9 +172,9 @@ final class Commit {
     return size.showsAtOnce(node.host(), several) ? Pieces.one(tables) : Pieces.inOrder(tables);
   }
 
-  static boolean isStaged(Sessions node, long id) {
+  static boolean isStaged(WriteServices node, long id) {
     Table table = node.ledger().state().catalog().table(id);
-    return table != null && StagingCommand.isStaged(table);
+    return table != null && Catalog.isStaged(table);
   }
 
   /**
@@ -211,7 +211,7 @@ final class Commit {
 
   /** Readers wait for these rows' verdicts, so one who commits again and again waits too. */
   private void showAndEnforce(long endSeq) {
-    Session.linger(node, endSeq);
+    node.linger(endSeq);
     if (changes.steps().stream().map(Step::command).noneMatch(CatalogCommand::canForbidWrites)) {
       node.lease().outlastLeases();
     } else {

@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.pcollections.TreePMap;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.RelationCommand;
-import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.TableCopy;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Relations;
 
 /**
  * The tables from which a transaction may have stored rows: all that it has read before or during a

@@ -3,7 +3,6 @@ package winnow.door.session.transaction;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.door.session.Sessions;
 
 /**
  * Remembers that a session has just waited in vain for a leader. The statements that its client had
@@ -12,10 +11,10 @@ import winnow.door.session.Sessions;
 public final class KnownOutage {
   private static final long LONG_MILLIS = 2_000;
 
-  private final Sessions node;
+  private final WriteServices node;
   private volatile long untilMillis = Long.MIN_VALUE;
 
-  public KnownOutage(Sessions node) {
+  public KnownOutage(WriteServices node) {
     this.node = node;
   }
 

@@ -4,9 +4,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
-import winnow.door.session.Sessions;
+import winnow.cluster.ledger.catalog.Conflicts;
 
 /**
  * The table against which a transaction last checked rows. Writes go by the node's own catalog,
@@ -16,10 +15,10 @@ public final class LastTarget {
   /** The classes of errors after which a client does not send its rows again. */
   private static final Set<String> FINAL_ERRORS = Set.of("22", "23", "42");
 
-  private final Sessions node;
+  private final WriteServices node;
   private @Nullable Table table;
 
-  LastTarget(Sessions node) {
+  LastTarget(WriteServices node) {
     this.node = node;
   }
 
@@ -36,7 +35,7 @@ public final class LastTarget {
   WinnowException explain(WinnowException failure) {
     boolean isFinal = FINAL_ERRORS.contains(failure.state().code().substring(0, 2));
     return isFinal && table != null && hasChanged(table)
-        ? CatalogCommit.conflict(failure.getMessage())
+        ? Conflicts.conflict(failure.getMessage())
         : failure;
   }
 

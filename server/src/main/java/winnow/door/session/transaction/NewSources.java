@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import winnow.base.row.Kind;
 import winnow.base.row.Table;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.TableSources.Link;
-import winnow.query.engine.KeptWinners;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.query.engine.QueryEngine;
+import winnow.query.rewrite.KeptWinners;
 
 /**
  * What a transaction adds to the {@link TableSources}.
@@ -110,7 +110,7 @@ record NewSources(TreePMap<String, Link> links) {
     Table source = catalog.table(link.source());
     return source == null
         || !catalog.objects().past().of(source.id()).columns().hasGivenAnyAfter(link.watermark())
-        || source.fields().stream().allMatch(field -> copy.indexOf(field.name()) >= 0);
+        || source.visible().fields().stream().allMatch(field -> copy.indexOf(field.name()) >= 0);
   }
 
   private static Link later(Link one, Link other) {

@@ -18,8 +18,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.door.copy.OpenRows;
-import winnow.door.session.Sessions;
-import winnow.door.session.Spool;
+import winnow.door.session.spool.Spool;
 import winnow.rows.ingest.KeyMinima;
 import winnow.rows.store.LogBlock;
 
@@ -42,7 +41,7 @@ public final class PendingRows implements AutoCloseable {
   private static final long MAX_HELD_BYTES = RowCommit.SMALL_BYTES + (1 << 20);
   private static final int MAX_CHUNKS = 1 << 20;
 
-  private final Sessions node;
+  private final WriteServices node;
   private final MemoryPool.Claim memory;
   private final Map<Long, List<Chunk>> chunks = new LinkedHashMap<>();
   private final Map<Long, OpenRows> open = new LinkedHashMap<>();
@@ -97,7 +96,7 @@ public final class PendingRows implements AutoCloseable {
     }
   }
 
-  PendingRows(Sessions node) {
+  PendingRows(WriteServices node) {
     this.node = node;
     memory = node.memory().waiting().claim(UNCOUNTED_BYTES);
   }

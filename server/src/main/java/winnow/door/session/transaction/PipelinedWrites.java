@@ -7,7 +7,6 @@ import java.util.concurrent.TimeoutException;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.door.session.Sessions;
 
 /**
  * A session's commits that have not been answered, while it goes on with its next statements. The
@@ -18,6 +17,9 @@ import winnow.door.session.Sessions;
 final class PipelinedWrites {
   /** Enough for 500,000 rows of 100 bytes a second, at 300 ms for each acknowledgement. */
   private static final long MAX_BYTES = 16 << 20;
+
+  /** A large cluster's acknowledgements take about four times as long. */
+  private static final long LARGE_CLUSTER_MAX_BYTES = 4 * MAX_BYTES;
 
   private static final long BYTES_PER_WRITE = 1024;
   private static final long NO_TABLE = -1;
@@ -33,7 +35,7 @@ final class PipelinedWrites {
   /** Completes with the write's acknowledgement, or with 0 if it failed. */
   private record Sent(CompletableFuture<Long> ended, long bytes) {}
 
-  private final Sessions node;
+  private final WriteServices node;
   private final KnownOutage outage;
   private final ArrayDeque<Sent> sent = new ArrayDeque<>();
   private CompletableFuture<?> givenUp = CompletableFuture.completedFuture(0L);
@@ -43,7 +45,7 @@ final class PipelinedWrites {
   private long bytes;
   private long acknowledged;
 
-  PipelinedWrites(Sessions node, KnownOutage outage) {
+  PipelinedWrites(WriteServices node, KnownOutage outage) {
     this.node = node;
     this.outage = outage;
   }
@@ -65,6 +67,7 @@ final class PipelinedWrites {
     long cost = BYTES_PER_WRITE + rowBytes;
     boolean changesTable = table != NO_TABLE && tableId != table;
     boolean whole = changesTable || bytesSinceChange < SETTLED_BYTES;
+    long mostBytes = node.host().patience().isLargeCluster() ? LARGE_CLUSTER_MAX_BYTES : MAX_BYTES;
     MemoryPool pool = node.memory().waiting();
     MemoryPool.Claim memory = pool.claim(0);
     try {
@@ -72,7 +75,7 @@ final class PipelinedWrites {
       while (!isEmpty()
           && (whole != sentWhole
               || (changesTable && !node.ingest().hasRoomForChangeOfTable())
-              || bytes + cost > MAX_BYTES
+              || bytes + cost > mostBytes
               || !memory.tryResize(cost, pool.capacityBytes() / 2))) {
         awaitOldest();
       }

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.Premise;
+import winnow.cluster.ledger.catalog.Catalog;
 
 /** All that a transaction's changes rely on. The entry that makes them checks it first. */
 final class Premises {

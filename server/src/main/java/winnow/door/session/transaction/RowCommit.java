@@ -17,9 +17,8 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
-import winnow.door.session.Sessions;
-import winnow.door.session.Spool;
 import winnow.door.session.backend.Cancellation;
+import winnow.door.session.spool.Spool;
 import winnow.door.session.transaction.PendingRows.Chunk;
 import winnow.query.exec.memory.Reservation;
 import winnow.rows.ingest.KeyMinima;
@@ -36,10 +35,11 @@ final class RowCommit {
   private static final int TINY_BLOCK_BYTES = 16 << 10;
   private static final int PORTION_BYTES = 512 << 10;
 
-  private final Sessions node;
+  private final WriteServices node;
   private final long feed;
   private final @Nullable PendingRows pending;
   private final RowWrite.Permit permit;
+  private final RowWrite.Listener listener;
   private CompletableFuture<Long> last = CompletableFuture.completedFuture(0L);
 
   /** How much the write that is being made has grown by the NULLs of new columns. */
@@ -48,7 +48,13 @@ final class RowCommit {
   /** What the queries' memory holds of that, once it is more than the writes' pool. */
   private @Nullable Reservation borrowed;
 
-  RowCommit(Sessions node, long feed, @Nullable PendingRows pending, RowWrite.Permit permit) {
+  RowCommit(
+      WriteServices node,
+      long feed,
+      @Nullable PendingRows pending,
+      RowWrite.Permit permit,
+      RowWrite.Listener listener) {
+    this.listener = listener;
     this.node = node;
     this.feed = feed;
     this.pending = pending;
@@ -166,7 +172,7 @@ final class RowCommit {
               bytes,
               RowsSize.of(List.of(own)).keyBytes(),
               minima(own),
-              () -> read(firstColumns(table, columns), own)));
+              () -> read(table.asStoredWith(columns), own)));
     }
   }
 
@@ -195,7 +201,7 @@ final class RowCommit {
       // Only a write with changes is ever tried again, and needs its blocks back.
       narrow.forEach((table, chunks) -> parts.add(part(table, chunks, changes != null)));
       CompletableFuture<Long> write =
-          node.ingest().write(new RowWrite(feed, parts, whole, changes, permit));
+          node.ingest().write(new RowWrite(feed, parts, whole, changes, permit, listener));
       Reservation lent = borrowed;
       write.whenComplete((seq, failure) -> release(memory, lent));
       last = write;
@@ -241,13 +247,7 @@ final class RowCommit {
       addedBytes += chunk.addedBytes(table);
       columns = Math.max(columns, chunk.columns());
     }
-    return addedBytes <= SMALL_BYTES ? table : firstColumns(table, columns);
-  }
-
-  private static Table firstColumns(Table table, int columns) {
-    return columns == table.fields().size()
-        ? table
-        : table.withFields(table.fields().subList(0, columns));
+    return addedBytes <= SMALL_BYTES ? table : table.asStoredWith(columns);
   }
 
   /** What sending these chunks brings into the heap. */

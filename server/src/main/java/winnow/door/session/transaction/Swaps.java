@@ -8,11 +8,11 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.TableCopy;
 import winnow.cluster.ledger.TableSources.Link;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Relations;
 
 /**
  * Finds the tables that a transaction's changes make give way to a copy, whichever transaction

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -14,17 +15,18 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.TableSources;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.PastNames;
-import winnow.door.session.Notice;
-import winnow.door.session.Session;
-import winnow.door.session.Sessions;
-import winnow.door.session.Variables;
 import winnow.door.session.backend.Backend;
+import winnow.door.session.backend.Outcomes;
+import winnow.door.session.backend.TransactionStatus;
+import winnow.door.session.setting.Notice;
+import winnow.door.session.setting.Variables;
 import winnow.door.session.syntax.Statement;
 import winnow.query.engine.QueryEngine;
 import winnow.rows.ingest.RowWrite;
@@ -34,8 +36,8 @@ public final class Transaction {
   private static final long UNPINNED = -1;
   private static final int MAX_SAVEPOINTS = 10_000;
 
-  private final Sessions node;
-  private final Session session;
+  private final WriteServices node;
+  private final TransactionOwner session;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final KnownOutage outage;
   private final PipelinedWrites pipelined;
@@ -47,7 +49,7 @@ public final class Transaction {
   /** The catalog at its first write. No statement was checked against an earlier one. */
   private @Nullable Catalog basis;
 
-  private Session.Status status = Session.Status.IDLE;
+  private TransactionStatus status = TransactionStatus.IDLE;
   private long watermark = UNPINNED;
   private long startMicros = UNPINNED;
   private long statementMicros = UNPINNED;
@@ -71,7 +73,7 @@ public final class Transaction {
       long portals,
       long locks) {}
 
-  public Transaction(Sessions node, Session session) {
+  public Transaction(WriteServices node, TransactionOwner session) {
     this.node = node;
     this.session = session;
     outage = new KnownOutage(node);
@@ -80,7 +82,7 @@ public final class Transaction {
     changes = new Changes(node);
   }
 
-  public Session.Status status() {
+  public TransactionStatus status() {
     return status;
   }
 
@@ -164,7 +166,7 @@ public final class Transaction {
 
   /** Whether an earlier read has fixed the watermark. */
   public boolean isPinned() {
-    return watermark != UNPINNED && (status != Session.Status.IDLE || inStatement);
+    return watermark != UNPINNED && (status != TransactionStatus.IDLE || inStatement);
   }
 
   /** At which its live reads resolve names. */
@@ -269,7 +271,7 @@ public final class Transaction {
   }
 
   public void requireSound() {
-    if (status == Session.Status.FAILED) {
+    if (status == TransactionStatus.FAILED) {
       throw new WinnowException(
           new SqlState("25P02"),
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -300,7 +302,7 @@ public final class Transaction {
 
   /** Commits an implicit transaction. */
   public void sync() {
-    if (status == Session.Status.IDLE) {
+    if (status == TransactionStatus.IDLE) {
       commit();
     }
   }
@@ -308,7 +310,7 @@ public final class Transaction {
   /** As {@link #sync}, but if it only adds rows to one table, it returns what to wait for. */
   public @Nullable CompletableFuture<Long> syncLater() {
     boolean onlyRows =
-        status == Session.Status.IDLE
+        status == TransactionStatus.IDLE
             && written().size() == 1
             && !changes.isUsed()
             && committedPart == null
@@ -326,9 +328,9 @@ public final class Transaction {
     try {
       Table table = node.ledger().state().catalog().table(id);
       if (table == null) {
-        throw CatalogCommit.droppedMeanwhile();
+        throw Conflicts.droppedMeanwhile();
       }
-      RowCommit writer = new RowCommit(node, session.id(), rows, permit());
+      RowCommit writer = new RowCommit(node, session.id(), rows, permit(), RowWrite.Listener.NONE);
       long timeoutMillis =
           LongStream.of(session.variables().timeoutMillis(), Backend.currentLimitMillis())
               .filter(limit -> limit > 0)
@@ -361,10 +363,10 @@ public final class Transaction {
   }
 
   public void fail() {
-    if (status == Session.Status.IDLE) {
+    if (status == TransactionStatus.IDLE) {
       rollBack();
     } else {
-      status = Session.Status.FAILED;
+      status = TransactionStatus.FAILED;
       if (savepoints.isEmpty()) {
         discard();
       }
@@ -375,7 +377,7 @@ public final class Transaction {
 
   /** Whether it is an implicit one that has written rows. */
   public boolean hasImplicitRows() {
-    return status == Session.Status.IDLE && !written().isEmpty();
+    return status == TransactionStatus.IDLE && !written().isEmpty();
   }
 
   /** The door's test of whether the running statement ends its query string or pipeline. */
@@ -403,15 +405,53 @@ public final class Transaction {
     session.cancellation().repeat();
   }
 
+  /** For RETURNING, which must commit to learn its rows' verdicts. Nothing may be left to undo. */
+  public void requireLastOutsideBlock() {
+    if (status != TransactionStatus.IDLE || !isLastStatement.getAsBoolean()) {
+      throw new WinnowException(
+          SqlState.NOT_SUPPORTED,
+          "INSERT ... RETURNING is supported only outside a transaction block, and as the last"
+              + " statement of a query string or pipeline",
+          "It returns the rows that won, which is known only after they are committed.");
+    }
+  }
+
+  /** Where a table's rows went. They have consecutive sequence numbers, in their order. */
+  public record Stored(long table, long endSeq) {}
+
+  /** Stores an implicit transaction whose last statement has added rows to this table. */
+  public Stored storeToReturn(long table) {
+    if (RowsSize.of(rows().chunks().values()).isLarge()) {
+      throw new WinnowException(
+          SqlState.LIMIT_EXCEEDED,
+          "a large transaction cannot have RETURNING",
+          "Send fewer rows at a time, or leave RETURNING out.");
+    }
+    Changes made = changes;
+    Map<Long, Long> endSeqs = new ConcurrentHashMap<>();
+    store(endSeqs::put);
+    committedPart = "the rows were already committed";
+    session.cancellation().repeat();
+    long id = made.realId(table);
+    Long endSeq = endSeqs.get(id);
+    if (endSeq == null) {
+      throw new WinnowException(
+          SqlState.UNAVAILABLE,
+          "this node fell behind, and cannot tell which of them won",
+          "Look them up by their keys.");
+    }
+    return new Stored(id, endSeq);
+  }
+
   public void requireBlock(String what) {
-    if (status == Session.Status.IDLE) {
+    if (status == TransactionStatus.IDLE) {
       throw new WinnowException(
           new SqlState("25P01"), what + " can only be used in transaction blocks");
     }
   }
 
   public void refuseBlock(String what) {
-    if (status != Session.Status.IDLE) {
+    if (status != TransactionStatus.IDLE) {
       throw new WinnowException(
           new SqlState("25001"), what + " cannot run inside a transaction block");
     }
@@ -426,7 +466,7 @@ public final class Transaction {
     basis = null;
     lastTarget.forget();
     number++;
-    status = Session.Status.IDLE;
+    status = TransactionStatus.IDLE;
     watermark = UNPINNED;
     startMicros = UNPINNED;
     statementMicros = UNPINNED;
@@ -436,10 +476,10 @@ public final class Transaction {
   }
 
   private void begin(@Nullable Boolean readOnly) {
-    if (status == Session.Status.IDLE) {
+    if (status == TransactionStatus.IDLE) {
       startMicros = nowMicros();
       watermark = UNPINNED;
-      status = Session.Status.IN_TRANSACTION;
+      status = TransactionStatus.IN_TRANSACTION;
     } else {
       session.notify(Notice.warning("25001", "there is already a transaction in progress"));
     }
@@ -449,11 +489,11 @@ public final class Transaction {
   }
 
   private String end(Statement.End end) {
-    if (status == Session.Status.IDLE) {
+    if (status == TransactionStatus.IDLE) {
       session.notify(Notice.warning("25P01", "there is no transaction in progress"));
     }
     boolean readOnly = session.variables().readOnly();
-    boolean commits = end.commit() && status != Session.Status.FAILED;
+    boolean commits = end.commit() && status != TransactionStatus.FAILED;
     if (commits) {
       commit();
     } else {
@@ -487,6 +527,10 @@ public final class Transaction {
   }
 
   private void store() {
+    store(RowWrite.Listener.NONE);
+  }
+
+  private void store(RowWrite.Listener listener) {
     if (rows == null && changes.size() == 0) {
       return;
     }
@@ -502,7 +546,7 @@ public final class Transaction {
       } else {
         store(copied.added().unknownTo(node.ledger().state().catalog()));
       }
-      storeBy(new RowCommit(node, session.id(), rows, permit()));
+      storeBy(new RowCommit(node, session.id(), rows, permit(), listener));
       raiseLinks();
     } finally {
       discard();
@@ -528,7 +572,7 @@ public final class Transaction {
   private void storeBy(RowCommit writer) {
     try {
       Commit commit = new Commit(node, changes, rows, writer, session.variables().atomic());
-      readAtLeast(commit.run(status != Session.Status.IDLE));
+      readAtLeast(commit.run(status != TransactionStatus.IDLE));
     } catch (WinnowException failure) {
       if (failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
         node.backends().locks().noteUnanswered(session.id(), writer.unanswered());
@@ -614,6 +658,6 @@ public final class Transaction {
     session.variables().restore(savepoint.variables());
     session.portals().closeSince(savepoint.portals());
     node.backends().locks().releaseSince(session.id(), savepoint.locks());
-    status = Session.Status.IN_TRANSACTION;
+    status = TransactionStatus.IN_TRANSACTION;
   }
 }

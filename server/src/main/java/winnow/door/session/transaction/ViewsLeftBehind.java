@@ -5,12 +5,12 @@ import java.util.List;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
-import winnow.cluster.ledger.Relations;
-import winnow.cluster.ledger.View;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Relations;
+import winnow.cluster.ledger.catalog.View;
 
 /**
  * Keeps a table from taking a name while a view still reads the table that had it. Feeds go by the

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.ChangeLog.Line;
+import winnow.cluster.ledger.catalog.ChangeLog.Line;
 import winnow.query.sql.syntax.Tokens;
 
 /**

@@ -10,12 +10,12 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Relations;
 import winnow.cluster.ledger.Restoration;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.CatalogPast;
+import winnow.cluster.ledger.catalog.ChangeLog;
+import winnow.cluster.ledger.catalog.Relations;
 import winnow.cluster.time.Stamps;
 import winnow.door.session.upgraded.LoggedRelations.Naming;
 

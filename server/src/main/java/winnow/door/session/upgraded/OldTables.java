@@ -11,9 +11,10 @@ import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
-import winnow.cluster.ledger.Catalog;
-import winnow.cluster.ledger.ChangeLog;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.OldRowsEvidence;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.ChangeLog;
 import winnow.cluster.ledger.catalog.OldRows;
 import winnow.cluster.ledger.catalog.RenumberedRows;
 import winnow.door.message.TimeSpelling;
@@ -128,7 +129,7 @@ public record OldTables(LedgerState state) {
 
   private Evidence read() {
     OldRows kept = catalog().objects().past().oldRows();
-    OldRows rows = kept == null ? OldRows.inferred(state, Long.MAX_VALUE) : kept;
+    OldRows rows = kept == null ? OldRowsEvidence.inferred(state, Long.MAX_VALUE) : kept;
     List<ChangeLog.Line> lines = ChangeLog.lines(catalog());
     long finalizedAt =
         lines.stream()

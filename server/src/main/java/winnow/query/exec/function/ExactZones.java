@@ -4,7 +4,6 @@ import java.time.ZoneId;
 import java.util.List;
 import winnow.base.value.Times;
 import winnow.base.value.ValueErrors;
-import winnow.base.wire.ClusterLevel;
 import winnow.query.plan.Expr;
 
 /**
@@ -42,7 +41,7 @@ public final class ExactZones {
         });
   }
 
-  /** The name of the call's twin, or its own. Nodes of 0.6.0 have no twins. */
+  /** The name of the call's twin, or its own. */
   public static String twin(String function, List<Expr> arguments) {
     boolean converts =
         switch (function) {
@@ -50,7 +49,7 @@ public final class ExactZones {
           case "timezone", "to_timestamp" -> arguments.getFirst().type().kind().isText();
           default -> false;
         };
-    return converts && ClusterLevel.current() > ClusterLevel.FIRST ? PREFIX + function : function;
+    return converts ? PREFIX + function : function;
   }
 
   private static long toUtc(long localMicros, ZoneId zone) {

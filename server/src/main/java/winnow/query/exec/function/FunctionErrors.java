@@ -57,6 +57,6 @@ public final class FunctionErrors {
     return new WinnowException(
         SqlState.UNDEFINED_FUNCTION,
         message,
-        "Add explicit casts, or see docs/functions.md for the functions that Winnow has.");
+        "Add explicit casts, or see docs/guide/functions.md for the functions that Winnow has.");
   }
 }

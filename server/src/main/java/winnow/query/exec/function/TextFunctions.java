@@ -51,6 +51,11 @@ final class TextFunctions {
     library.strict("chr(int4) text", row -> character(row.integer(0)));
     library.strict("to_hex(int4) text", row -> Integer.toHexString(row.integer(0)));
     library.strict("to_hex(int8) text", row -> Long.toHexString(row.word(0)));
+    library.strict(
+        "bits as integer(text,int4) int4",
+        row -> (int) bits(row.text(0), row.integer(1), Kind.INT4));
+    library.strict(
+        "bits as bigint(text,int4) int8", row -> bits(row.text(0), row.integer(1), Kind.INT8));
     library.strict("quote_ident(text) text", row -> Identifiers.quoteIfNeeded(row.text(0)));
     library.strict("quote_literal(text) text", row -> literal(row.text(0)));
     for (String kind : List.of("text", "bytea")) {
@@ -257,5 +262,28 @@ final class TextFunctions {
       throw FunctionErrors.unsupported("the encoding \"" + format + "\"");
     }
     return format.equalsIgnoreCase("hex");
+  }
+
+  /** The first so many bits of a text such as x1F or 0101, filled up with zeros on the right. */
+  private static long bits(String text, int count, Kind integer) {
+    boolean hex = text.regionMatches(true, 0, "x", 0, 1);
+    int digitBits = hex ? 4 : 1;
+    long value = 0;
+    int taken = 0;
+    for (int at = hex || text.regionMatches(true, 0, "b", 0, 1) ? 1 : 0; at < text.length(); at++) {
+      char c = text.charAt(at);
+      int digit = c < 0x80 ? Character.digit(c, 1 << digitBits) : -1;
+      if (digit < 0) {
+        throw FunctionErrors.coded(
+            "22P02", "\"%c\" is not a valid %s digit".formatted(c, hex ? "hexadecimal" : "binary"));
+      }
+      int kept = Math.min(digitBits, count - taken);
+      value = (value << kept) | (digit >> (digitBits - kept));
+      taken += kept;
+    }
+    if (count > (integer == Kind.INT4 ? Integer.SIZE : Long.SIZE)) {
+      throw FunctionErrors.outOfRange(integer);
+    }
+    return value << (count - taken);
   }
 }

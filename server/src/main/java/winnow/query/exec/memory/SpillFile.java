@@ -52,7 +52,7 @@ public final class SpillFile implements AutoCloseable {
 
   /** The caller must not change the bytes afterwards. */
   public Block write(byte[] bytes) {
-    folder.admit(bytes.length, owner::isStopped);
+    folder.count(bytes.length);
     int checksum = Checksum.of(bytes, 0, bytes.length);
     Block block;
     List<Block> due;

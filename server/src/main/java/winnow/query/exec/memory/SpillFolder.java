@@ -1,9 +1,9 @@
 package winnow.query.exec.memory;
 
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.DiskThreads;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -11,20 +11,19 @@ import winnow.base.row.WinnowException;
 /** Where a node's queries spill. They never take the disk space that ingest needs. */
 public final class SpillFolder {
   private static final String FOLDER = "spill";
-  private static final long CHECK_EVERY_BYTES = 16 << 20;
 
   private final Disk disk;
   private final DiskThreads threads;
-  private final long keepFreeBytes;
+  private final DiskRoom room;
   private final AtomicLong files = new AtomicLong();
   private final AtomicLong written = new AtomicLong();
   private volatile boolean full;
 
   /** Deletes what an earlier process left. */
-  public SpillFolder(Disk disk, long keepFreeBytes) {
+  public SpillFolder(Disk disk, DiskRoom room) {
     this.disk = disk;
     this.threads = new DiskThreads(disk, "spill");
-    this.keepFreeBytes = keepFreeBytes;
+    this.room = room;
     disk.list(FOLDER).forEach(name -> disk.delete(FOLDER + "/" + name));
   }
 
@@ -32,9 +31,9 @@ public final class SpillFolder {
     return written.get();
   }
 
-  /** Whether the last look at the disk found no room. */
+  /** Whether the last spill was refused, and there is still no room. */
   public boolean isFull() {
-    return full;
+    return full && !room.allows(DiskRoom.Use.QUERIES);
   }
 
   DiskThreads threads() {
@@ -44,17 +43,17 @@ public final class SpillFolder {
   /** A file with no name, whose space is freed when it is closed. */
   DiskFile create() {
     String name = FOLDER + "/" + files.incrementAndGet();
-    DiskFile file = disk.create(name);
+    DiskFile file = disk.create(name, this::admit);
     disk.delete(name);
     return file;
   }
 
-  void admit(int bytes, BooleanSupplier stopped) {
-    long before = written.getAndAdd(bytes);
-    if (!full && before / CHECK_EVERY_BYTES == (before + bytes) / CHECK_EVERY_BYTES) {
-      return;
-    }
-    full = threads.call(stopped, disk::freeBytes, _ -> {}) < keepFreeBytes;
+  void count(int bytes) {
+    written.addAndGet(bytes);
+  }
+
+  private void admit(long bytes) {
+    full = !room.admits(DiskRoom.Use.QUERIES, bytes);
     if (full) {
       throw new WinnowException(
           SqlState.DISK_FULL,

@@ -62,11 +62,11 @@ public final class Ticket implements AutoCloseable {
   private @Nullable Supplier<Size> guess;
   private final List<Runnable> watches = new ArrayList<>(0);
   private boolean mayStartOver;
-  private boolean givesWay;
   private boolean readsMuch;
-  private boolean isYielding;
   private boolean hasStartedOver;
   private boolean hasRestarted;
+  private volatile boolean givesWay;
+  private volatile boolean isYielding;
   private volatile Size size = Size.NONE;
   private volatile @Nullable Scratch scratch;
   private volatile long enteredMillis;
@@ -118,12 +118,17 @@ public final class Ticket implements AutoCloseable {
 
   /**
    * Says that other work will soon make this attempt's scans needless. All such statements on a
-   * node share one turn for their large reads, so that they still get on, and leave that work the
-   * cores.
+   * node share one turn for their large reads, which holders serve one priority lower. So they
+   * still get on, and that work takes its cores from them and not from other queries.
    */
   public void giveWay() {
     givesWay = true;
     yieldIfDue();
+  }
+
+  /** Whether this attempt's reads are large and {@link #giveWay give way}. Safe from any thread. */
+  public boolean isYielding() {
+    return givesWay && isYielding;
   }
 
   private void yieldIfDue() {
@@ -193,6 +198,9 @@ public final class Ticket implements AutoCloseable {
    */
   public void awaitRestart(BooleanSupplier mayNeedLess) {
     hasRestarted = true;
+    // They lead to the attempt that has ended, whose plans list every segment.
+    watches.clear();
+    scratch = null;
     try {
       await(mayNeedLess);
       if (guess != null && guess.get().compareTo(size) < 0 && !tryEnter(Size.QUICK)) {

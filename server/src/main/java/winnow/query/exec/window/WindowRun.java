@@ -7,9 +7,9 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
-import winnow.query.exec.Streams;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.memory.Scratch;
+import winnow.query.exec.vector.Streams;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 

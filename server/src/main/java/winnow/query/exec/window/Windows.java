@@ -10,12 +10,12 @@ import winnow.base.row.Column;
 import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.query.exec.Streams;
 import winnow.query.exec.function.Compiler;
 import winnow.query.exec.memory.Footprint;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.Sorter;
+import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Plan;
 

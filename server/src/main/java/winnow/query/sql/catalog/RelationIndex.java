@@ -4,11 +4,18 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import winnow.cluster.ledger.Catalog;
+import winnow.base.row.Table;
+import winnow.base.row.TableIndex;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.query.plan.Datum;
+import winnow.query.sql.RelationOids;
 
 /** Finds the tables and views that a name or an oid may belong to. It may find too many. */
 final class RelationIndex {
@@ -24,11 +31,18 @@ final class RelationIndex {
 
   private final ImmutableListMultimap<Long, String> byOid;
   private final ImmutableSortedSet<String> names;
+  private final NavigableMap<String, String> byIndexName = new TreeMap<>();
 
   private RelationIndex(Catalog catalog) {
     ImmutableListMultimap.Builder<Long, String> all = ImmutableListMultimap.builder();
     catalog.tables().values().forEach(table -> all.put(RelationOids.of(table), table.name()));
     catalog.views().all().forEach(view -> all.put(RelationOids.of(view), view.name()));
+    for (Table table : catalog.tables().values()) {
+      for (TableIndex index : table.indexes()) {
+        all.put(RelationOids.owner(RelationOids.of(table, index)), table.name());
+        byIndexName.put(index.name(), table.name());
+      }
+    }
     byOid = all.build();
     names = ImmutableSortedSet.copyOf(byOid.values());
   }
@@ -50,7 +64,12 @@ final class RelationIndex {
     Long oid = Longs.tryParse(text);
     Stream<String> named =
         Stream.of(text, text.substring(text.indexOf('.') + 1))
-            .flatMap(name -> Stream.of(name, withoutEnd(name, RelationOids.KEY_SUFFIX)))
+            .flatMap(
+                name ->
+                    Stream.of(
+                        name,
+                        withoutEnd(name, RelationOids.KEY_SUFFIX),
+                        byIndexName.getOrDefault(name, name)))
             .filter(names::contains);
     return oid == null ? named : Stream.concat(named, owners(new Datum.Word(oid)));
   }
@@ -61,8 +80,14 @@ final class RelationIndex {
         IntStream.rangeClosed(1, RelationOids.KEY_SUFFIX.length())
             .mapToObj(length -> withoutEnd(prefix, RelationOids.KEY_SUFFIX.substring(0, length)))
             .filter(names::contains);
-    return Stream.concat(
-        ofKeys, names.tailSet(prefix).stream().takeWhile(name -> name.startsWith(prefix)));
+    Stream<String> ofIndexes =
+        byIndexName.tailMap(prefix).entrySet().stream()
+            .takeWhile(index -> index.getKey().startsWith(prefix))
+            .map(Map.Entry::getValue);
+    return Streams.concat(
+        ofKeys,
+        ofIndexes,
+        names.tailSet(prefix).stream().takeWhile(name -> name.startsWith(prefix)));
   }
 
   private static String withoutEnd(String text, String end) {

@@ -168,7 +168,8 @@ final class CallParser {
     List<Term> arguments;
     if (!distinct && in.accept("*")) {
       arguments = List.of(new Term.Star(List.of()));
-    } else if (name.getLast().equals("make_interval") && in.peek(1).is("=>")) {
+    } else if (name.getLast().equals("make_interval")
+        && (in.peek(1).is("=>") || in.peek(1).is(":"))) {
       arguments = intervalParts();
     } else {
       arguments = !distinct && in.sees(")") ? List.of() : terms.terms();
@@ -201,7 +202,7 @@ final class CallParser {
         throw in.unexpected();
       }
       int place = INTERVAL_PARTS.indexOf(in.take().text());
-      in.expect("=>");
+      in.require(in.accept("=>") || in.accept(":", "="));
       parts.set(place, terms.term());
     } while (in.accept(","));
     return parts;

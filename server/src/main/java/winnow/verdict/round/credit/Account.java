@@ -16,6 +16,9 @@ final class Account {
 
   private static final long MAX_REST_MILLIS = 8_000;
 
+  /** Keys that took more than this many times as long as cold ones should have met a fault. */
+  private static final int SLOWEST_DISK = 8;
+
   /** Others win nothing while they wait behind this feed, so they count as writing this long. */
   private static final long SHARED_MILLIS = 10_000;
 
@@ -26,6 +29,7 @@ final class Account {
   private final Credit credit = new Credit();
   private long unjudgedRows;
   private long oldRowsJudged;
+  private long oldRowsCharged;
   private long limitOldRows;
   private double oldShare = 1;
   private boolean learned;
@@ -91,12 +95,16 @@ final class Account {
    * @param cold whether many of them lost, and took longer than new keys do
    * @param winners how many rows have won so far, in all tables
    */
-  boolean charge(long numberedMillis, boolean cold, long winners, long nowMillis) {
+  boolean charge(long numberedMillis, boolean cold, long winners, Terms terms, long nowMillis) {
     if (winners - ownWinners > othersWinners) {
       othersWinners = winners - ownWinners;
       sharedUntilMillis = nowMillis + SHARED_MILLIS;
     }
-    long workMillis = nowMillis - Math.max(numberedMillis, judgedMillis);
+    long workMillis =
+        Math.min(
+            nowMillis - Math.max(numberedMillis, judgedMillis),
+            terms.coldMillis(SLOWEST_DISK * (oldRowsJudged - oldRowsCharged)));
+    oldRowsCharged = oldRowsJudged;
     judgedMillis = nowMillis;
     boolean rests = cold && nowMillis < sharedUntilMillis;
     if (rests) {

@@ -120,7 +120,7 @@ public final class Accounts {
       repaid.add(new Repaid(done.account, done.atMillis, cold));
     }
     for (Repaid one : repaid) {
-      if (one.account.charge(one.numberedMillis, one.cold, winners(state), now)) {
+      if (one.account.charge(one.numberedMillis, one.cold, winners(state), terms(), now)) {
         host.meters().counter("winnow.order.replays.slowed").increment();
         loop.after(one.account.restUntilMillis() - now + 1, () -> release(one.account));
       }

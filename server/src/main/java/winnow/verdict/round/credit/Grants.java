@@ -5,7 +5,6 @@ import java.util.Map;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
-import winnow.verdict.round.Pace;
 
 /**
  * How far the leader may number. With each verdict, a copy of a key shard grants the cluster's

@@ -4,7 +4,6 @@ import winnow.base.host.Host;
 import winnow.base.host.Setting;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
-import winnow.verdict.round.Pace;
 
 /**
  * The terms of credit in one cluster.

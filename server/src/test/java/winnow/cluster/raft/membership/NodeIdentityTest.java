@@ -12,7 +12,7 @@ import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.base.wire.Envelope;
 import winnow.cluster.raft.FirstCluster;
-import winnow.cluster.raft.Lineage;
+import winnow.cluster.raft.log.Lineage;
 
 class NodeIdentityTest {
   private static final List<String> FILES = List.of("ledger/papers", "ledger/papers.spare");

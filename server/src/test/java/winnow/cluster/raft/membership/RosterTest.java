@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.raft.Clusters;
-import winnow.cluster.raft.Lineage;
+import winnow.cluster.raft.log.Lineage;
 
 class RosterTest {
   private final Cluster cluster = Clusters.inZones("aaa").cluster();
@@ -23,7 +23,7 @@ class RosterTest {
 
     second.learn(first.welcome(2));
 
-    assertThat(second.admits(3, new Tenancy.Caller("earlier", -1))).isFalse();
+    assertThat(second.admits(3, new AddressClaim.Caller("earlier", -1))).isFalse();
     assertThat(second.addressOf(3)).contains(latest);
   }
 

@@ -7,7 +7,10 @@ import static winnow.cluster.raft.Clusters.inZones;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Member.Phase;
 import winnow.cluster.ledger.MemberCommand;
@@ -26,7 +29,7 @@ class VoterPlanTest {
   @Test
   void theFounderOfALargeClusterNeitherVotesNorRelaysNorHolds() {
     Cluster cluster = Clusters.inZones("a".repeat(Seating.SPARING_MEMBERS)).cluster();
-    List<Integer> voters = List.of(1, 2, 3, 4, 5, 6, 7, 8, 9);
+    List<Integer> voters = IntStream.rangeClosed(1, 13).boxed().toList();
 
     List<Integer> next = new VoterPlan(cluster, 2, Set.of(), Set.of()).next(voters);
     Seating seating =
@@ -35,7 +38,7 @@ class VoterPlanTest {
                 Clusters.inZones("a".repeat(Seating.SPARING_MEMBERS)),
                 new MemberCommand.SetVoters(next)));
 
-    assertThat(next).hasSize(9).doesNotContain(1);
+    assertThat(next).hasSize(13).doesNotContain(1);
     assertThat(seating.isSpared(1)).isTrue();
     assertThat(cluster.members().keySet()).noneMatch(node -> seating.relayOf(node) == 1);
   }
@@ -112,10 +115,23 @@ class VoterPlanTest {
 
   @Test
   void theVotesOfAnAbsentZoneGiveNoOtherZoneAMajority() {
-    Cluster cluster = inZones("aaaaabbbbbccccc").cluster();
+    Cluster cluster = inZones("aaaaabbbbbbbccccccc").cluster();
 
-    assertThat(zonesAtRest(cluster, Set.of(1, 2, 3, 4, 5), 1, 2, 3, 6, 7, 8, 11, 12, 13))
-        .isEqualTo("abbbbcccc");
+    assertThat(
+            zonesAtRest(cluster, Set.of(1, 2, 3, 4, 5), 1, 2, 3, 4, 5, 6, 7, 8, 9, 13, 14, 15, 16))
+        .isEqualTo("abbbbbbcccccc");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "aaaabbbccc, aaabbbccc",
+    "aaaabbbbccc, aaaabbbbccc",
+    "aaaaabbbbbccccc, aaaaabbbbcccc",
+    "aaaaaaaaabbbccc, aaaaabbbccc",
+    "aaaaaaaaaabbbcc, aaaabbbcc"
+  })
+  void thereAreSpareVotersOnlyAsFarAsAnyZoneMayStillBeLost(String members, String voters) {
+    assertThat(zonesAtRest(inZones(members).cluster(), Set.of(), 1)).isEqualTo(voters);
   }
 
   @Test

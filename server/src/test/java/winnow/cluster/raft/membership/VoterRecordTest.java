@@ -13,7 +13,7 @@ import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.raft.Clusters;
 import winnow.cluster.raft.FirstCluster;
-import winnow.cluster.raft.Lineage;
+import winnow.cluster.raft.log.Lineage;
 
 /** Records in a folder that several members share. */
 class VoterRecordTest {

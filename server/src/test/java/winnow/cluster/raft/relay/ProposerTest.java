@@ -15,7 +15,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Machine;
 import winnow.base.host.Settings;
 import winnow.base.net.NettyNetwork;
-import winnow.cluster.raft.Image;
+import winnow.cluster.raft.log.Image;
 
 class ProposerTest {
   @Test

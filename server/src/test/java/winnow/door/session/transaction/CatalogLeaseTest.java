@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.door.session.Jdbc.firstColumn;
 import static winnow.door.session.Jdbc.run;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -45,7 +47,7 @@ class CatalogLeaseTest {
     for (int i = 0; i < STATEMENTS; i++) {
       run(db, "INSERT INTO t VALUES (1)");
     }
-    long leases = (node.host().nowMillis() - startMillis) / CatalogLease.MILLIS;
+    long leases = (node.host().nowMillis() - startMillis) / CatalogLease.SHORT_MILLIS;
     assertThat(node.reads.longValue()).isBetween(1L, 1 + leases);
   }
 
@@ -96,6 +98,29 @@ class CatalogLeaseTest {
   }
 
   @Test
+  void fromLevel3AChangeOutlastsTheLongLeaseOfAMemberThatDoesNotAnswer() throws SQLException {
+    node.propose(new MemberCommand.Found(1, 1, 1, 1, new Member.Place("a", "a", "a", ""))).join();
+    node.propose(new MemberCommand.Join(2, new Member.Place("b", "b", "b", ""))).join();
+    long startMillis = node.host().nowMillis();
+
+    run(db, "CREATE TABLE u (k int PRIMARY KEY)");
+
+    assertThat(node.host().nowMillis() - startMillis).isGreaterThan(CatalogLease.MILLIS);
+  }
+
+  @Test
+  void fromLevel3WritesShareOneReadForEachLongLease() throws SQLException {
+    node.propose(new MemberCommand.Found(1, 1, 1, 1, new Member.Place("a", "a", "a", ""))).join();
+    long startMillis = node.host().nowMillis();
+    for (int i = 0; i < 20; i++) {
+      run(db, "INSERT INTO t VALUES (1)");
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2 * CatalogLease.SHORT_MILLIS));
+    }
+    long leases = (node.host().nowMillis() - startMillis) / CatalogLease.MILLIS;
+    assertThat(node.reads.longValue()).isBetween(1L, 1 + leases);
+  }
+
+  @Test
   void aStampStandsForAReadOnlyWhileItIsAboutNow() {
     node.host().patience().setLargeCluster(true);
     CatalogLease lease = new CatalogLease(node.host(), node);
@@ -103,7 +128,8 @@ class CatalogLeaseTest {
     holds.forEach(
         (aheadMillis, expected) -> {
           long millis = node.host().wallMillis() + aheadMillis;
-          Timeline stamped = new Timeline(0, List.of(new Stamp(millis, millis, 0, 0, 0, false)));
+          Timeline stamped =
+              new Timeline(0, List.of(new Stamp(millis, millis, 0, 0, 0, false)), 0, 0);
           node.replica().install(node.state().at(node.state().index() + 1).with(stamped));
           assertThat(lease.holds()).as("%d ms ahead", aheadMillis).isEqualTo(expected);
         });

@@ -2,7 +2,9 @@ package winnow.query.exec.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -10,8 +12,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.MemoryPool;
+import winnow.query.schedule.Priority;
 import winnow.query.schedule.WorkKind;
 
 @Timeout(30)
@@ -22,13 +27,17 @@ class TicketTest {
 
   @BeforeEach
   void makeResources(@TempDir Path folder) {
-    SpillFolder spills = new SpillFolder(new LocalDisk(folder), 0);
+    SpillFolder spills = new SpillFolder(new LocalDisk(folder), DiskRoom.unlimited());
     resources =
         new QueryResources(new MemoryPool(BYTES), BYTES, spills, BYTES, 8, () -> 8, () -> 0);
   }
 
   private Ticket large() {
-    Ticket ticket = resources.ticket(WorkKind.OTHER, true);
+    return large(WorkKind.OTHER);
+  }
+
+  private Ticket large(WorkKind kind) {
+    Ticket ticket = resources.ticket(kind, true);
     ticket.need(() -> Ticket.Size.LARGE);
     return ticket;
   }
@@ -45,6 +54,19 @@ class TicketTest {
       try (Ticket third = large()) {
         assertThatThrownBy(third::giveWay).isInstanceOf(Ticket.MustWait.class);
       }
+    }
+  }
+
+  /** Both have turns until they give way, and the other report's scan may take any time. */
+  @Test
+  void aReportThatGivesWayWaitsForNoOtherReport() {
+    try (Ticket other = large(new WorkKind(Priority.NORMAL, 1));
+        Ticket report = large(new WorkKind(Priority.NORMAL, 2))) {
+      other.giveWay();
+      boolean waits = catchThrowableOfType(Ticket.MustWait.class, report::giveWay) != null;
+
+      String bug = "the report has lost its turn";
+      KnownBug.shows(bug, () -> assertThat(waits).as(bug).isFalse());
     }
   }
 
@@ -71,6 +93,27 @@ class TicketTest {
       assertThat(resources.waitingQueries()).isZero();
       second.need(Ticket.Size.LARGE);
     }
+  }
+
+  @Test
+  void oneThatWaitsToStartOverKeepsNothingOfItsLastAttempt() {
+    try (Ticket first = large();
+        Ticket second = large()) {
+      first.giveWay();
+      WeakReference<Object> attempt = watchedBy(second, new Object());
+      assertThatThrownBy(second::giveWay).isInstanceOf(Ticket.MustWait.class);
+      second.awaitRestart(
+          () -> {
+            System.gc();
+            return attempt.refersTo(null);
+          });
+      assertThat(attempt.get()).isNull();
+    }
+  }
+
+  private static WeakReference<Object> watchedBy(Ticket ticket, Object attempt) {
+    ticket.watch(() -> assertThat(attempt).isNotNull());
+    return new WeakReference<>(attempt);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
@@ -28,7 +29,7 @@ class PagesTest {
   @Test
   @Timeout(30)
   void pagesDoNotWaitForMemoryThatAnEarlierStageHolds(@TempDir Path folder) {
-    SpillFolder spills = new SpillFolder(new LocalDisk(folder), 0);
+    SpillFolder spills = new SpillFolder(new LocalDisk(folder), DiskRoom.unlimited());
     QueryResources resources =
         new QueryResources(
             new MemoryPool(SHARE_BYTES), SHARE_BYTES, spills, SHARE_BYTES, 2, () -> 2, () -> 0);

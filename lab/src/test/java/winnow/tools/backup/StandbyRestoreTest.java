@@ -1,0 +1,108 @@
+package winnow.tools.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.tools.backup.Commands.NOWHERE;
+import static winnow.tools.backup.Commands.run;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
+import winnow.lab.cluster.ProcessCluster;
+import winnow.tools.client.Progress;
+
+/** Whole restores while the old cluster and the new one have lives of their own. */
+class StandbyRestoreTest {
+  private static ProcessCluster source;
+  private static Connection db;
+
+  @TempDir Path dir;
+
+  @BeforeAll
+  static void start(@TempDir Path data) throws IOException, SQLException {
+    source = ProcessCluster.start(data, 1);
+    db = source.connect(0);
+    execute(db, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+  }
+
+  @AfterAll
+  static void stop() {
+    source.close();
+  }
+
+  @Test
+  void anInterruptedRestoreEndsItsOwnBackupAfterLaterOnes() throws Exception {
+    Path backup = dir.resolve("backup");
+    run(source, "backup", backup);
+    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
+        Connection restored = fresh.connect(0)) {
+      restoreInPart(fresh, backup);
+      execute(db, "INSERT INTO t VALUES (2)");
+      run(source, "backup", backup);
+      execute(db, "ALTER TABLE t RENAME TO later");
+      run(source, "backup", backup);
+
+      assertThat(run(fresh, "restore", backup)).contains("an earlier run").endsWith("exit 0");
+      assertThat(rows(restored, "SELECT id FROM t")).containsExactly("1");
+      assertThat(run(fresh, "restore", backup))
+          .contains("has finished the restore of an earlier run")
+          .endsWith("exit 1");
+    }
+  }
+
+  @Test
+  void aStandbyKeepsItsOwnChangesBesideTheBackups() throws Exception {
+    Path backup = dir.resolve("backup");
+    run(source, "backup", backup);
+    String changes = "SELECT statement FROM sys.changes ORDER BY number";
+    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
+        Connection standby = fresh.connect(0)) {
+      execute(standby, "CREATE ROLE keeper LOGIN");
+      execute(standby, "GRANT admin TO keeper");
+      List<String> both = new ArrayList<>(rows(standby, changes));
+      both.addAll(rows(db, changes));
+
+      restoreInPart(fresh, backup);
+      assertThat(run(fresh, "restore", backup)).endsWith("exit 0");
+
+      assertThat(rows(standby, changes)).hasSizeGreaterThan(2).isEqualTo(both);
+    }
+  }
+
+  @Test
+  void aStandbyWhoseViewWasReplacedTakesAWholeRestore() throws Exception {
+    Path backup = dir.resolve("backup");
+    run(source, "backup", backup);
+    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
+        Connection standby = fresh.connect(0)) {
+      execute(standby, "CREATE VIEW health AS SELECT 1 AS n");
+      execute(standby, "CREATE OR REPLACE VIEW health AS SELECT 2 AS n");
+      String outcome = run(fresh, "restore", backup);
+      KnownBug.shows(
+          "has replaced or renamed a view", () -> assertThat(outcome).endsWith("exit 0"));
+    }
+  }
+
+  private static void restoreInPart(ProcessCluster fresh, Path backup) throws Exception {
+    Meddling stop =
+        new Meddling(
+            "restore_reach",
+            () -> {
+              throw new SQLException("stopped", "57014");
+            });
+    try (BackupCrew crew = Commands.crew(fresh, stop)) {
+      Restore first = new Restore(backup, List.of(), NOWHERE);
+      assertThatThrownBy(() -> first.into(crew, null, new Progress(NOWHERE))).hasMessage("stopped");
+    }
+  }
+}

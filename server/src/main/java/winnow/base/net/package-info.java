@@ -1,0 +1,2 @@
+/** The authenticated links between nodes, and the calls that they carry. */
+package winnow.base.net;

@@ -1,0 +1,2 @@
+/** Types, columns, batches of rows and coded errors. */
+package winnow.base.row;

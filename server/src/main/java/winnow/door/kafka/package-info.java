@@ -1,0 +1,2 @@
+/** Subscriptions, which load tables from Kafka's topics. */
+package winnow.door.kafka;

@@ -1,0 +1,2 @@
+/** The sink into an Iceberg table in a bucket. */
+package winnow.door.lake;

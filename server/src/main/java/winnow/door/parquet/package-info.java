@@ -1,0 +1,2 @@
+/** Encodes batches of rows as Parquet, for exports and sinks. */
+package winnow.door.parquet;

@@ -1,0 +1,2 @@
+/** The PostgreSQL protocol. */
+package winnow.door.pgwire;

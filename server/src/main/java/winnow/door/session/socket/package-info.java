@@ -1,0 +1,2 @@
+/** Accepts clients' connections, and moves their bytes. */
+package winnow.door.session.socket;

@@ -1,0 +1,24 @@
+package winnow.door.sink;
+
+import winnow.base.row.Batches;
+import winnow.base.row.Table;
+
+/**
+ * The winners of one commit.
+ *
+ * @param table as it is today
+ * @param end the watermark at which they end
+ * @param batches with the table's {@linkplain Table#visible visible} columns, and then {@code _seq}
+ */
+public record SinkRows(Table table, long end, Batches batches) implements AutoCloseable {
+  /** Gives the rows that follow a position. */
+  public interface Source {
+    /** At most about so many. The table must have all its rows from there on. */
+    SinkRows read(long table, long from, long mostRows, boolean inOrder);
+  }
+
+  @Override
+  public void close() {
+    batches.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** The aggregate functions, as states that can be merged. */
+package winnow.query.exec.aggregate;

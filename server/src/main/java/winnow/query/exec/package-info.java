@@ -1,0 +1,2 @@
+/** Runs a plan's operators on one node: joins, aggregation, sorting and limits. */
+package winnow.query.exec;

@@ -1,0 +1,2 @@
+/** The window functions and their frames. */
+package winnow.query.exec.window;

@@ -1,0 +1,2 @@
+/** Plans and expressions, as they travel between nodes. */
+package winnow.query.plan;

@@ -1,0 +1,101 @@
+package winnow.query.projection;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import winnow.base.row.SqlState;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.View;
+
+/**
+ * Which nodes keep a slice of a projection, and under what name. A table's projections that have as
+ * many slices share their keepers, and so their steps.
+ */
+public final class GroupKeepers {
+  private record Family(long table, int slices) {}
+
+  private static final LoadingCache<Cluster, Map<Family, SliceDeal>> DEALS =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakKeys()
+          .maximumSize(8)
+          .build(_ -> new ConcurrentHashMap<>());
+
+  private GroupKeepers() {}
+
+  /** Those that should keep it now, in the order in which they are asked. */
+  public static List<Integer> of(Cluster cluster, long table, int slice, int slices) {
+    return deal(cluster, table, slices).present().get(slice);
+  }
+
+  /** Those that would keep it if all were up. */
+  public static List<Integer> usual(Cluster cluster, long table, int slice, int slices) {
+    return deal(cluster, table, slices).usual().get(slice);
+  }
+
+  /** The keepers of all its slices. */
+  public static Stream<List<Integer>> of(Cluster cluster, Projections.Entry projection) {
+    return deal(cluster, projection.layout().shown().table(), projection.slices())
+        .present()
+        .stream();
+  }
+
+  private static SliceDeal deal(Cluster cluster, long table, int slices) {
+    return DEALS
+        .get(cluster)
+        .computeIfAbsent(new Family(table, slices), _ -> SliceDeal.of(cluster, table, slices));
+  }
+
+  /** Nodes at one address share its cores. */
+  public static long machines(Cluster cluster) {
+    return cluster.active().stream()
+        .map(member -> member.place().link())
+        .map(address -> address.substring(0, address.lastIndexOf(':') + 1))
+        .distinct()
+        .count();
+  }
+
+  /** What a slice is kept under. */
+  public static String nameOf(KeptLayout layout, int slice, int slices, LedgerState state) {
+    String name = layout.name() + "_" + slice + "of" + slices;
+    return layout.subtracts() ? name + "_" + state.barriers().outvotedAt() : name;
+  }
+
+  /** This node's copies of the views that cannot be planned, given the reasons by their ids. */
+  public static Stream<GroupMessages.ViewCopy> unplanned(
+      Ledger ledger, Map<Long, SqlState> failures) {
+    LedgerState state = ledger.state();
+    return failures.keySet().stream()
+        .flatMap(id -> Stream.ofNullable(state.catalog().views().get(id)))
+        .filter(view -> of(state, view).contains(ledger.self()))
+        .map(
+            view ->
+                new GroupMessages.ViewCopy(
+                    view.id(),
+                    ledger.self(),
+                    0,
+                    0,
+                    0,
+                    Objects.requireNonNull(failures.get(view.id())).code(),
+                    0,
+                    0));
+  }
+
+  /** Those of a view's first slice, even if the view cannot be planned. */
+  public static List<Integer> of(LedgerState state, View view) {
+    long table =
+        view.sources().stream()
+            .map(state.catalog()::table)
+            .filter(source -> source != null)
+            .mapToLong(source -> source.id())
+            .findFirst()
+            .orElse(view.id());
+    return of(state.cluster(), table, 0, state.viewSlices().getOrDefault(view.id(), 1));
+  }
+}

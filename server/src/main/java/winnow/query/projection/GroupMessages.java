@@ -1,0 +1,169 @@
+package winnow.query.projection;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.Message;
+import winnow.base.host.Request;
+import winnow.base.row.Batch;
+import winnow.base.row.SqlState;
+import winnow.query.plan.Expr;
+import winnow.query.read.Fragment;
+
+/** What a coordinator asks of a node that keeps an aggregate's groups. */
+public final class GroupMessages {
+  /** The state with which a keeper refuses to open what it is making, or about to. */
+  static final SqlState BEING_MADE = SqlState.WRONG_STATE;
+
+  private GroupMessages() {}
+
+  /**
+   * Starts a read. A keeper that cannot answer at this watermark refuses.
+   *
+   * @param name as {@link KeptLayout#name} gives it
+   * @param wanted null only from an earlier release, whose groups have other names
+   * @param onKeys a condition that all wanted groups pass
+   * @param page is run on the merged rows of each page. Its bindings have the watermark.
+   * @param roomBytes more rows do not come with the answer, so that the asker can make room first
+   * @param unchangedSince unless it is 0, no winner from this number up to the watermark is in a
+   *     group that passes {@code onKeys}
+   */
+  public record Open(
+      String name,
+      @Nullable WantedGroups wanted,
+      Expr onKeys,
+      Fragment page,
+      int roomBytes,
+      long unchangedSince)
+      implements Request<Opened> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /**
+   * The start of a read: all its rows, or how to ask for them.
+   *
+   * @param pageEnds the position at which each page ends; none if the rows are here
+   */
+  public record Opened(List<Batch> rows, long read, long[] pageEnds) {}
+
+  /** Asks for the groups at positions {@code [from, to)}. */
+  public record Fetch(long read, long from, long to) implements Request<Fetched> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+
+    @Override
+    public boolean goesStraight() {
+      return true;
+    }
+  }
+
+  public record Fetched(List<Batch> rows) {}
+
+  public record Close(long read) implements Message {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /**
+   * Asks another keeper for the runs of a slice that this one lacks.
+   *
+   * @param ledgerIndex an entry that the giver applies first
+   * @param only one of {@link Copied#merged}, if it wants just that
+   * @param begun a run of which the asker has the rows before {@code position}
+   */
+  public record Copy(
+      String name,
+      long ledgerIndex,
+      List<Had> had,
+      GroupRun.@Nullable Span only,
+      GroupRun.@Nullable Span begun,
+      long position)
+      implements Request<Copied> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+
+    @Override
+    public boolean goesStraight() {
+      return true;
+    }
+  }
+
+  public record Had(long from, long to, boolean durable) {}
+
+  /**
+   * The first of those runs, from the oldest on. Only the last piece may end before its run does.
+   *
+   * @param ledgerIndex an entry that all their bookmarks lie before
+   * @param merged large runs of which the asker has the parts. It asks for each apart.
+   * @param isCutShort whether more is lacking
+   * @param isSound false if the giver's last work on the slice has failed
+   */
+  public record Copied(
+      long ledgerIndex,
+      List<Piece> pieces,
+      List<GroupRun.Span> merged,
+      boolean isCutShort,
+      boolean isSound) {}
+
+  /** A run's rows at positions {@code [from, to)}, as blocks of a {@link RunFile}. */
+  public record Piece(
+      GroupRun.Span span, boolean durable, long from, long to, List<byte[]> blocks) {}
+
+  /**
+   * Asks any node to make one run of a slice of winners, and to give its rows from a position on.
+   * The node goes on for as long as it is asked again.
+   *
+   * @param hasManyGroups whether merging the holders' pages would leave most of their groups
+   */
+  public record Make(
+      String name, int slice, GroupRun.Span span, boolean hasManyGroups, long position)
+      implements Request<Made> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+
+    @Override
+    public boolean goesStraight() {
+      return true;
+    }
+  }
+
+  /** It has no piece until the run is made. */
+  public record Made(@Nullable Piece piece) {}
+
+  /** Asks what a node keeps of materialized views. */
+  public record Measure() implements Request<Measured> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  public record Measured(List<ViewCopy> copies) {}
+
+  /**
+   * What one node keeps of a view.
+   *
+   * @param watermark 0 until the view is made
+   * @param error the SQLSTATE of the last step, if that failed. Its message could show a row.
+   * @param cpuMicros what this process has spent on its runs, apart from reading them
+   */
+  public record ViewCopy(
+      long view,
+      int node,
+      long watermark,
+      long storedRows,
+      long bytes,
+      String error,
+      int slice,
+      long cpuMicros) {}
+}

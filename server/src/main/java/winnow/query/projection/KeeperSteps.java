@@ -1,0 +1,427 @@
+package winnow.query.projection;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.query.plan.Plan;
+import winnow.query.schedule.Priority;
+
+/**
+ * Decides what this node computes for its slices, and when. Those that are being read share a
+ * {@link SharedStep} as soon as a reader waits. One that is too far behind for that, or that nobody
+ * reads, takes a {@link LongStep} of its own. For the keeper's loop.
+ */
+final class KeeperSteps {
+  /** What is being read also steps unasked after so much, so that a reader finds little missing. */
+  private static final long EAGER_NUMBERS = 1 << 15;
+
+  private static final long EAGER_MILLIS = 100;
+
+  /** A cut is large if so many of its size have the numbers of one long run. */
+  private static final int LARGE_CUTS_PER_RUN = 64;
+
+  private static final long APART_MILLIS = 10_000;
+
+  /** The next step reads while those before it compute, so a costly slice holds up no other. */
+  private static final int SHARED_AT_ONCE = 3;
+
+  private static final int SPREADS_PER_STEP = 8;
+  private static final int BUILDS_AT_ONCE = 4;
+  private static final int AWAITED_AT_ONCE = 8;
+  private static final long SMALL_MERGE_GROUPS = 1 << 15;
+
+  /** Over more numbers than this and than its table has rows, {@code latest} is made anew. */
+  private static final long MOST_AMENDED_NUMBERS = 1 << 24;
+
+  /** The rows that a shared step reads. */
+  private record Source(long table, Plan.Mode mode) {}
+
+  private final Keeper keeper;
+  private final Cuts cuts = new Cuts();
+  private final Set<KeptSlice> live = new LinkedHashSet<>();
+  private final JointBuilds jointBuilds;
+  private final Places builds;
+  private final Places catchUps;
+  private final Places awaited;
+  private final Counter sharedSteps;
+  private final Counter longSteps;
+
+  private volatile boolean anyLive;
+
+  // For the thread that applies the ledger.
+  private long eagerWatermark;
+  private long eagerMillis;
+
+  KeeperSteps(Keeper keeper) {
+    this.keeper = keeper;
+    jointBuilds = new JointBuilds(keeper);
+    builds = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
+    catchUps = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
+    awaited = new Places(AWAITED_AT_ONCE, _ -> keeper.loop());
+    sharedSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "shared");
+    longSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "long");
+    keeper.ledger().replica().subscribe(Runnable::run, this::noteWatermark);
+  }
+
+  private void noteWatermark(LedgerState state) {
+    long watermark = state.watermark();
+    long now = keeper.nowMillis();
+    cuts.noteWatermark(watermark, now);
+    if (anyLive
+        && watermark > eagerWatermark
+        && (watermark - eagerWatermark >= EAGER_NUMBERS || now - eagerMillis >= EAGER_MILLIS)) {
+      eagerWatermark = watermark;
+      eagerMillis = now;
+      keeper.loop().execute(() -> advance(true));
+    }
+  }
+
+  /** Says that a reader is taking the slice at this watermark, or waits for it. */
+  void noteRead(KeptSlice slice, long watermark) {
+    cuts.noteReader(watermark, keeper.nowMillis());
+    slice.noteRead();
+    live.add(slice);
+    anyLive = true;
+  }
+
+  /** Starts what readers wait for, and if it is eager, what they soon will. */
+  void advance(boolean isEager) {
+    LedgerState state = keeper.ledger().state();
+    live.removeIf(slice -> !slice.isLive());
+    anyLive = !live.isEmpty();
+    Map<Source, List<KeptSlice>> ready = new LinkedHashMap<>();
+    for (KeptSlice slice : live) {
+      if (slice.stepsAlone
+          || slice.isReading
+          || slice.sharedCount == SHARED_AT_ONCE
+          || slice.isResting()
+          || !slice.isBehind(state)
+          || (slice.isAdvancing() && slice.nextStart() == state.watermark())) {
+        continue;
+      }
+      long[] wanted = slice.awaited();
+      if (maySharedStep(slice, state, wanted.length > 0 ? wanted[0] : state.watermark())) {
+        Source source = new Source(slice.table(), slice.layout.stored().mode());
+        ready.computeIfAbsent(source, _ -> new ArrayList<>()).add(slice);
+      } else if (!slice.isAdvancing()
+          && (wanted.length > 0
+              || (isEager && slice.isNear(state.watermark()) && isDueUnasked(slice, state)))) {
+        var _ = stepAlone(slice, false);
+      }
+    }
+    ready.values().forEach(slices -> stepInGroups(slices, state, isEager));
+  }
+
+  /** Only those share a step that are about as far, so that none waits for another to catch up. */
+  private void stepInGroups(List<KeptSlice> ready, LedgerState state, boolean isEager) {
+    long near = LongStep.numbersHeld(keeper) / SPREADS_PER_STEP;
+    while (!ready.isEmpty()) {
+      long furthest = ready.stream().mapToLong(KeptSlice::nextStart).max().orElseThrow();
+      List<KeptSlice> group =
+          ready.stream().filter(slice -> furthest - slice.nextStart() <= near).toList();
+      ready.removeAll(group);
+      if (group.stream()
+          .anyMatch(
+              slice -> slice.awaited().length > 0 || (isEager && isDueUnasked(slice, state)))) {
+        stepTogether(group, state);
+      }
+    }
+  }
+
+  /** Each slice's step asks all holders, so one of many waits that many times as long. */
+  private boolean isDueUnasked(KeptSlice slice, LedgerState state) {
+    long numbers = Math.min(EAGER_NUMBERS * slice.slices, slice.numbersPerStep() / 2);
+    return slice.slices == 1
+        || state.watermark() - slice.nextStart() >= numbers
+        || keeper.nowMillis() - slice.tendedMillis >= EAGER_MILLIS * slice.slices;
+  }
+
+  private boolean maySharedStep(KeptSlice slice, LedgerState state, long wanted) {
+    long end = slice.nextStart();
+    ExpiryBound floor = state.catalog().floorOf(slice.table());
+    return slice.error() == null
+        && keeper.nowMillis() >= slice.apartUntilMillis
+        && slice.planAt(state) != null
+        && slice.startsRight(state, state.watermark())
+        && wanted - end <= slice.numbersPerStep()
+        && !isBetterAggregated(slice, state)
+        && (!slice.layout.subtracts()
+            || (floor.isWholeAt(end) && floor.at(end) == floor.at(state.watermark())));
+  }
+
+  /** Many rows that make few groups cost more to send than a read of their own does. */
+  private boolean isBetterAggregated(KeptSlice slice, LedgerState state) {
+    long largeCuts =
+        (state.watermark() - slice.nextStart()) * LARGE_CUTS_PER_RUN / keeper.runRows();
+    return slice.hasFewGroups && largeCuts > 0 && largeCuts >= cutsOf(slice, state).length;
+  }
+
+  /** The watermarks at which a slice's next runs should end, up to the newest. */
+  private long[] cutsOf(KeptSlice slice, LedgerState state) {
+    long end = slice.nextStart();
+    return Stream.of(
+            cuts.between(end, state.watermark(), keeper.nowMillis()),
+            slice.awaited(),
+            new long[] {state.watermark()})
+        .flatMapToLong(Arrays::stream)
+        .filter(cut -> cut > end)
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  private void stepTogether(List<KeptSlice> slices, LedgerState state) {
+    long from = slices.stream().mapToLong(KeptSlice::nextStart).min().orElseThrow();
+    long to =
+        Math.min(
+            state.watermark(),
+            from + slices.stream().mapToLong(KeptSlice::numbersPerStep).min().orElseThrow());
+    LongStream.Builder ends = LongStream.builder().add(to);
+    for (KeptSlice slice : slices) {
+      ends.add(slice.nextStart());
+      Arrays.stream(cutsOf(slice, state)).filter(cut -> cut < to).forEach(ends);
+    }
+    List<Plan.Aggregate> plans =
+        slices.stream().map(slice -> Objects.requireNonNull(slice.planAt(state))).toList();
+    SharedStep step =
+        new SharedStep(keeper, state, ends.build().sorted().distinct().toArray(), plans);
+    sharedSteps.increment();
+    CompletableFuture<?> read =
+        CompletableFuture.completedFuture(step).thenCompose(SharedStep::read);
+    for (int at = 0; at < slices.size(); at++) {
+      takePart(slices.get(at), plans.get(at), step, read, to);
+    }
+    var _ =
+        read.whenCompleteAsync(
+            (_, _) -> {
+              slices.forEach(slice -> slice.isReading = false);
+              advance(false);
+            },
+            keeper.loop());
+    var _ =
+        CompletableFuture.allOf(
+                slices.stream().map(slice -> slice.sharedSteps).toArray(CompletableFuture[]::new))
+            .whenComplete((_, _) -> step.close());
+  }
+
+  private void takePart(
+      KeptSlice slice, Plan.Aggregate plan, SharedStep step, CompletableFuture<?> read, long to) {
+    long from = slice.nextStart();
+    CompletableFuture<List<GroupRun>> made =
+        read.thenCompose(
+            _ ->
+                keeper
+                    .work()
+                    .submit(
+                        KeeperWork.Sort.STEP,
+                        slice.bindings(Priority.HIGH),
+                        slice,
+                        execution -> step.runsOf(slice, plan, from, execution)));
+    slice.sharedEnd = to;
+    slice.sharedCount++;
+    slice.isReading = true;
+    slice.sharedSteps =
+        slice
+            .sharedSteps
+            .handle((_, _) -> true)
+            .thenCompose(_ -> made)
+            .whenCompleteAsync((runs, failure) -> add(slice, runs, failure), keeper.loop());
+    var _ = slice.sharedSteps.whenComplete((_, _) -> advance(false));
+  }
+
+  /** A slice that fails is left to a long step, which tells why. */
+  private void add(KeptSlice slice, List<GroupRun> runs, @Nullable Throwable failure) {
+    slice.sharedCount--;
+    if (failure == null && runs.getFirst().span().from() == slice.stack.end()) {
+      runs.forEach(run -> slice.stack.add(run, keeper.nowMillis()));
+    } else if (failure == null) {
+      runs.forEach(keeper.folder()::delete);
+    } else if (WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)) {
+      slice.noteFailure(failure);
+    } else {
+      slice.apartUntilMillis = keeper.nowMillis() + APART_MILLIS;
+    }
+    settle(slice);
+  }
+
+  /**
+   * Takes a slice some way toward the newest watermark. It completes on the loop, and never fails.
+   *
+   * @param maySpread whether other nodes may be given its work
+   */
+  CompletableFuture<?> stepAlone(KeptSlice slice, boolean maySpread) {
+    slice.stepsAlone = true;
+    longSteps.increment();
+    boolean isRead = slice.isLive() && slice.startsRight(state(), state().watermark());
+    Places places = isRead ? awaited : slice.isNear(state().watermark()) ? catchUps : builds;
+    return places
+        .run(() -> computeNext(slice, isRead, maySpread))
+        .handleAsync((_, failure) -> endAlone(slice, failure), keeper.loop());
+  }
+
+  private LedgerState state() {
+    return keeper.ledger().state();
+  }
+
+  private boolean endAlone(KeptSlice slice, @Nullable Throwable failure) {
+    slice.stepsAlone = false;
+    if (failure == null) {
+      slice.noteSuccess();
+    } else {
+      slice.noteFailure(failure);
+      if (slice.layout.subtracts() && ExpiryBound.EXPIRED.equals(slice.error())) {
+        slice.startOver();
+      }
+    }
+    settle(slice);
+    advance(false);
+    return true;
+  }
+
+  private CompletableFuture<?> computeNext(KeptSlice slice, boolean isRead, boolean maySpread) {
+    LedgerState state = state();
+    if (slice.stack.isDropped() || !slice.isBehind(state)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    long end = slice.stack.end();
+    // At a higher priority it would leave all other queries a ninth of the holders' time.
+    LongStep step =
+        new LongStep(
+            keeper,
+            slice,
+            state,
+            isRead ? KeeperWork.Sort.STEP : KeeperWork.Sort.BUILD,
+            slice.bindings(Priority.NORMAL));
+    long start = slice.startAt(state, state.watermark());
+    if (slice.layout.subtracts() && end > 0 && !isWorthAmending(slice, state)) {
+      slice.startOver();
+      slice.release();
+    } else if (end > start && slice.stack.start() != start) {
+      return replaceFirst(slice, start, step);
+    }
+    boolean isCut = isRead && slice.error() == null && slice.stack.end() > start;
+    long from = Math.max(start, slice.stack.end());
+    boolean isFar = !isRead && !slice.isNear(state.watermark());
+    SpreadBuild spread = isFar && maySpread ? SpreadBuild.of(keeper, slice, state) : null;
+    if (spread != null) {
+      return putAll(slice, spread.runs(step, from, state.watermark()));
+    } else if (isFar && JointBuilds.suit(slice, state)) {
+      return putAll(slice, jointBuilds.runs(slice, step.bindings(), state, from));
+    }
+    return putAll(
+        slice, step.runs(from, isCut ? cutsOf(slice, state) : new long[] {state.watermark()}));
+  }
+
+  private static boolean isWorthAmending(KeptSlice slice, LedgerState state) {
+    long end = slice.stack.end();
+    return slice.stack.start() == 0
+        && state.catalog().floorOf(slice.table()).isWholeAt(end)
+        && state.watermark() - end
+            <= Math.max(MOST_AMENDED_NUMBERS, state.extents().sumsOf(slice.table()).rows());
+  }
+
+  /**
+   * Drops the runs below the floor, and computes what lies between it and the first that is left.
+   */
+  private CompletableFuture<?> replaceFirst(KeptSlice slice, long floor, LongStep step) {
+    long to;
+    try (RunStack.Pinned all = slice.stack.pin(Long.MAX_VALUE)) {
+      to =
+          all.runs().stream()
+              .mapToLong(run -> run.span().from())
+              .filter(from -> from >= floor)
+              .findFirst()
+              .orElse(all.watermark());
+    }
+    if (to > floor) {
+      slice.stack.dropBefore(to == slice.stack.end() ? floor : to);
+      return put(slice, step.run(floor, to));
+    }
+    slice.stack.dropBefore(floor);
+    return CompletableFuture.completedFuture(true);
+  }
+
+  private CompletableFuture<?> put(KeptSlice slice, CompletableFuture<GroupRun> run) {
+    return run.thenAcceptAsync(made -> slice.stack.put(made, keeper.nowMillis()), keeper.loop());
+  }
+
+  /** Those after one that fails would leave a gap, and are deleted. */
+  private CompletableFuture<?> putAll(
+      KeptSlice slice, CompletableFuture<List<CompletableFuture<GroupRun>>> started) {
+    return started.thenCompose(
+        runs -> {
+          CompletableFuture<?> all = CompletableFuture.completedFuture(true);
+          for (CompletableFuture<GroupRun> run : runs) {
+            all =
+                all.handle((_, failure) -> failure)
+                    .thenCompose(failure -> putUnless(failure, slice, run));
+          }
+          return all;
+        });
+  }
+
+  private CompletableFuture<?> putUnless(
+      @Nullable Throwable failure, KeptSlice slice, CompletableFuture<GroupRun> run) {
+    return failure == null
+        ? put(slice, run)
+        : run.thenAccept(keeper.folder()::delete)
+            .handle(
+                (_, _) -> {
+                  throw WinnowException.of(failure);
+                });
+  }
+
+  private void settle(KeptSlice slice) {
+    slice.mirrors = false;
+    slice.tendedMillis = keeper.nowMillis();
+    slice.release();
+    merge(slice);
+  }
+
+  /** Starts the merges that are due. */
+  void merge(KeptSlice slice) {
+    RunStack.Merge due =
+        slice.isResting() || slice.mirrors
+            ? null
+            : slice.stack.beginMerge(keeper.nowMillis(), state().watermark());
+    if (due == null) {
+      return;
+    }
+    boolean isSmall = due.groups() <= SMALL_MERGE_GROUPS;
+    var _ =
+        keeper
+            .work()
+            .submit(
+                isSmall ? KeeperWork.Sort.SMALL_MERGE : KeeperWork.Sort.MERGE,
+                slice.bindings(Priority.NORMAL),
+                slice,
+                execution -> {
+                  due.run(new GroupMerge(slice.layout, execution));
+                  return true;
+                })
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  due.close();
+                  if (failure != null) {
+                    slice.noteFailure(failure);
+                    slice.release();
+                  }
+                  merge(slice);
+                },
+                keeper.loop());
+  }
+}

@@ -1,0 +1,307 @@
+package winnow.query.projection;
+
+import com.google.common.primitives.Longs;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskClaim;
+import winnow.base.host.DiskFile;
+import winnow.base.host.DiskRoom;
+import winnow.base.host.MemoryPool;
+import winnow.base.row.Batch;
+import winnow.base.row.Batches;
+import winnow.base.row.LongColumn;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Bookmark;
+import winnow.query.exec.vector.Streams;
+
+/**
+ * Where a node's runs lie. All can be computed again, so only those that would take a while are
+ * durable: synced files named {@code AGGREGATE-FROM-TO-SERIAL}. The others stay in memory while
+ * there is room, and else in files that lose their names at once. Safe from any thread.
+ */
+public final class RunFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
+  private static final String FOLDER = "groups";
+  private static final String DRAFT = "draft";
+  private static final long DURABLE_NUMBERS = 1 << 22;
+
+  /** No run's rows take more than this part of the memory. */
+  private static final int LARGEST_PART = 8;
+
+  /** This part of the memory is set aside for the {@link TopSearch}. */
+  private static final int TOPS_PART = 4;
+
+  private final Disk disk;
+  private final MemoryPool memory;
+  private final DiskClaim claim;
+  private final AtomicLong serials;
+  private final TopSearch tops;
+  private final ReplacedRuns replaced = new ReplacedRuns();
+
+  /** The memory is first for the runs' indexes, and then for their rows. */
+  public RunFolder(Disk disk, MemoryPool memory, DiskRoom room) {
+    this.disk = disk;
+    this.memory = memory;
+    claim =
+        room.claim(
+            DiskRoom.Use.QUERIES,
+            () ->
+                new WinnowException(SqlState.DISK_FULL, "there is no room on disk for the groups"));
+    tops =
+        new TopSearch(
+            require(memory.claim(0), memory.capacityBytes() / TOPS_PART, true).heldBytes());
+    deleteAll(DRAFT);
+    serials =
+        new AtomicLong(
+            disk.list(FOLDER).stream()
+                .map(file -> Longs.tryParse(file.substring(file.lastIndexOf('-') + 1)))
+                .filter(Objects::nonNull)
+                .reduce(0L, Math::max));
+  }
+
+  /** The names of the aggregates that have files. */
+  public Set<String> names() {
+    return disk.list(FOLDER).stream()
+        .map(file -> file.split("-", 2)[0])
+        .filter(name -> !name.equals(DRAFT))
+        .collect(Collectors.toSet());
+  }
+
+  private List<String> pathsOf(String name) {
+    return disk.list(FOLDER).stream()
+        .filter(file -> file.startsWith(name + "-"))
+        .map(file -> FOLDER + "/" + file)
+        .toList();
+  }
+
+  public void deleteAll(String name) {
+    pathsOf(name).forEach(disk::delete);
+  }
+
+  public TopSearch tops() {
+    return tops;
+  }
+
+  ReplacedRuns replaced() {
+    return replaced;
+  }
+
+  /** Its users can still read it. */
+  void delete(GroupRun run) {
+    try {
+      if (run.isDurable()) {
+        disk.delete(Objects.requireNonNull(run.file()).path());
+      }
+    } finally {
+      run.release();
+    }
+  }
+
+  /** Stores rows that are in order. A run without a name does not outlive its users. */
+  public GroupRun write(@Nullable String name, GroupRun.Span span, Batches rows) {
+    return name != null && (span.from() == 0 || span.to() - span.from() >= DURABLE_NUMBERS)
+        ? writeFile(name, span, GroupRun.blocksOf(rows))
+        : hold(span, rows);
+  }
+
+  /**
+   * The same in a file, so that it takes no memory from the runs that are read. A sort may have
+   * hundreds. So the file keeps its name until it is {@link #discard discarded}, and needs no
+   * descriptor meanwhile.
+   */
+  GroupRun spill(GroupRun.Span span, Batches rows) {
+    try (Batches blocks = GroupRun.blocksOf(rows);
+        Draft draft = new Draft(null, span)) {
+      Streams.drain(blocks, draft.blocks::add);
+      return draft.finish(true);
+    }
+  }
+
+  /** Ends what {@link #spill} gave. */
+  void discard(GroupRun spilled) {
+    spilled.release();
+    try {
+      disk.delete(Objects.requireNonNull(spilled.file()).path());
+    } catch (UncheckedIOException failure) {
+      LOG.warn("A draft of groups stays until the next start: {}", failure.getMessage());
+    }
+  }
+
+  private GroupRun hold(GroupRun.Span span, Batches rows) {
+    MemoryPool.Claim claim = memory.claim(0);
+    try (Batches blocks = GroupRun.blocksOf(rows)) {
+      List<Batch> held = new ArrayList<>();
+      RunIndex.Builder builder = new RunIndex.Builder();
+      long bytes = 0;
+      for (Batch block; (block = blocks.next()) != null; ) {
+        held.add(block);
+        bytes += block.sizeBytes();
+        if (bytes > memory.capacityBytes() / LARGEST_PART || !reserveSpare(claim, bytes)) {
+          GroupRun run =
+              writeFile(
+                  null, span, Streams.concat(2, part -> part == 0 ? Batches.of(held) : blocks));
+          claim.close();
+          return run;
+        }
+        builder.add((LongColumn) block.column(0), block.sizeBytes());
+      }
+      RunIndex index = builder.build();
+      return new GroupRun(span, index, held, require(claim, bytes + index.heapBytes(), false));
+    } catch (RuntimeException failure) {
+      claim.close();
+      throw failure;
+    }
+  }
+
+  /** For what can be done without. It leaves an eighth of the memory to new indexes. */
+  private boolean reserveSpare(MemoryPool.Claim claim, long bytes) {
+    return reserve(claim, bytes, memory.capacityBytes() / 8 * 7, false);
+  }
+
+  private boolean reserve(MemoryPool.Claim claim, long bytes, long ceilingBytes, boolean isNeeded) {
+    while (!claim.tryResize(bytes, ceilingBytes)) {
+      if (!replaced.makeRoom(isNeeded)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * The last sixteenth is for durable runs. All others end up merged into one of those, which is
+   * how a full memory becomes free again.
+   */
+  private MemoryPool.Claim require(MemoryPool.Claim claim, long bytes, boolean durable) {
+    if (!reserve(claim, bytes, durable ? Long.MAX_VALUE : memory.capacityBytes() / 16 * 15, true)) {
+      throw new WinnowException(
+          SqlState.OUT_OF_MEMORY, "this node has no memory left for the index of kept groups");
+    }
+    return claim;
+  }
+
+  private GroupRun indexed(RunFile file, boolean durable) {
+    return new GroupRun(file, durable, require(memory.claim(0), file.index().heapBytes(), durable));
+  }
+
+  private GroupRun writeFile(@Nullable String name, GroupRun.Span span, Batches blocks) {
+    try (blocks;
+        Draft draft = new Draft(name, span)) {
+      Streams.drain(blocks, draft.blocks::add);
+      return draft.finish();
+    }
+  }
+
+  /** A run's file while it is written. Closing deletes it, unless it is finished. */
+  final class Draft implements AutoCloseable {
+    final RunFile.Writer blocks;
+    final GroupRun.Span span;
+    private final boolean durable;
+    private final String draftPath;
+    private final String path;
+    private final DiskFile file;
+    private @Nullable GroupRun run;
+    private boolean isEnded;
+
+    /** With a name it becomes durable. */
+    Draft(@Nullable String name, GroupRun.Span span) {
+      this.span = span;
+      long serial = serials.incrementAndGet();
+      durable = name != null;
+      draftPath = FOLDER + "/" + DRAFT + "-" + serial;
+      path =
+          durable
+              ? FOLDER + "/" + name + "-" + span.from() + "-" + span.to() + "-" + serial
+              : draftPath;
+      file = disk.create(draftPath, claim);
+      blocks = new RunFile.Writer(file, durable);
+    }
+
+    GroupRun finish() {
+      return finish(false);
+    }
+
+    private GroupRun finish(boolean keepsName) {
+      GroupRun made = indexed(blocks.finish(path, span), durable);
+      run = made;
+      if (durable) {
+        file.sync();
+        disk.rename(draftPath, path);
+        disk.syncFolder(FOLDER);
+      } else if (!keepsName) {
+        disk.delete(draftPath);
+      }
+      isEnded = true;
+      return made;
+    }
+
+    @Override
+    public void close() {
+      if (isEnded) {
+        return;
+      }
+      isEnded = true;
+      if (run == null) {
+        file.close();
+      } else {
+        delete(run);
+      }
+      disk.delete(draftPath);
+    }
+  }
+
+  /**
+   * The longest chain of an aggregate's runs that follow each other, are whole and are of this
+   * ledger's history. It may start at any watermark. Its other files are deleted.
+   */
+  public List<GroupRun> recover(String name, Predicate<Bookmark> isOurs) {
+    List<GroupRun> found = new ArrayList<>();
+    for (String path : pathsOf(name)) {
+      DiskFile file = disk.open(path);
+      try {
+        found.add(indexed(RunFile.open(path, file, memory.capacityBytes()), true));
+      } catch (WinnowException | UncheckedIOException unusable) {
+        LOG.warn("The groups in {} will be computed again: {}", path, unusable.getMessage());
+        file.close();
+        disk.delete(path);
+      }
+    }
+    List<GroupRun> ours =
+        found.stream()
+            .filter(run -> isOurs.test(run.span().bookmark()))
+            .sorted(
+                Comparator.comparingLong((GroupRun run) -> run.span().from())
+                    .thenComparingLong(run -> -run.span().to()))
+            .toList();
+    List<GroupRun> longest =
+        ours.stream()
+            .map(first -> chain(ours, first.span().from()))
+            .max(
+                Comparator.comparingLong(
+                    chain -> chain.getLast().span().to() - chain.getFirst().span().from()))
+            .orElse(List.of());
+    found.stream().filter(run -> !longest.contains(run)).forEach(this::delete);
+    return longest;
+  }
+
+  private static List<GroupRun> chain(List<GroupRun> sorted, long start) {
+    List<GroupRun> chain = new ArrayList<>();
+    for (GroupRun run : sorted) {
+      if (run.span().from() == (chain.isEmpty() ? start : chain.getLast().span().to())) {
+        chain.add(run);
+      }
+    }
+    return chain;
+  }
+}

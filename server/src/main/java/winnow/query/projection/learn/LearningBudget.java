@@ -1,0 +1,134 @@
+package winnow.query.projection.learn;
+
+import com.google.common.math.LongMath;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import winnow.base.host.Host;
+import winnow.base.host.Setting;
+import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.ProjectionCommand;
+import winnow.query.projection.GroupKeepers;
+
+/**
+ * What learnt projections may cost together. The leader takes its own disk and cores for those of
+ * every machine.
+ */
+final class LearningBudget {
+  static final int MOST_PER_TABLE = 32;
+  private static final int MOST_PER_ROLE = ProjectionCommand.MOST / 2;
+  static final int MOST_SLICES = 64;
+  static final int COPIES = 3;
+
+  /** A slice is meant to have no more than a gigabyte, at the usual size of runs. */
+  private static final long SLICE_BYTES_PER_RUN_ROW = 256;
+
+  /** Its keepers together are meant to use no more than so many cores. */
+  private static final double SLICE_CORES = 1.5;
+
+  /**
+   * Nor more than this part of one machine, which also has the slice's readers and its own rows.
+   */
+  private static final double SLICE_OF_MACHINE = 0.25;
+
+  /** No projection is learnt that would take more than this part of the budget alone. */
+  private static final double MOST_CPU_OF_ONE = 1.0 / 3;
+
+  /**
+   * What one learnt projection takes.
+   *
+   * @param id 0 until it is learnt
+   * @param bytes of one copy
+   * @param cores to keep up with its table's present rate
+   */
+  record Cost(long id, long table, String role, int slices, long bytes, double cores) {}
+
+  private final Host host;
+  private final double diskShare;
+  private final double cpuShare;
+  private final DiskWatch disk;
+
+  LearningBudget(Host host, DiskWatch disk) {
+    this.host = host;
+    diskShare = (double) host.settings().getLong(Setting.LEARN_DISK_PERCENT) / 100;
+    cpuShare = (double) host.settings().getLong(Setting.LEARN_CPU_PERCENT) / 100;
+    this.disk = disk;
+  }
+
+  boolean isZero() {
+    return diskShare <= 0 || cpuShare <= 0;
+  }
+
+  /** Once every node has a copy of a slice, more slices spread the bytes no further. */
+  int slicesFor(long bytes, double cores, Cluster cluster) {
+    long sliceBytes = SLICE_BYTES_PER_RUN_ROW * host.settings().getInt(Setting.PROJECTION_RUN_ROWS);
+    int forBytes =
+        Math.min(
+            powerOfTwo((double) bytes / (double) sliceBytes),
+            Integer.highestOneBit(Math.max(1, cluster.active().size() / 2)));
+    return Math.max(
+        forBytes, powerOfTwo(cores / Math.min(SLICE_CORES, SLICE_OF_MACHINE * host.cores())));
+  }
+
+  private static int powerOfTwo(double slices) {
+    return (int) LongMath.ceilingPowerOfTwo(Math.clamp((long) Math.ceil(slices), 1, MOST_SLICES));
+  }
+
+  /** Whether there is room for one more beside these. */
+  boolean fits(Cost added, List<Cost> present, Cluster cluster) {
+    List<Cost> all = Stream.concat(present.stream(), Stream.of(added)).toList();
+    return all.size() <= ProjectionCommand.MOST
+        && all.stream().filter(one -> one.table == added.table).count() <= MOST_PER_TABLE
+        && all.stream().filter(one -> one.role.equals(added.role)).count() <= MOST_PER_ROLE
+        && bytesOfNode(all, cluster) < diskBytes(present, cluster)
+        && cpuUse(all, cluster) < 1
+        && cpuUse(List.of(added), cluster) < MOST_CPU_OF_ONE;
+  }
+
+  /**
+   * Whether the disk has no room for a successor beside these, though in its predecessor's place it
+   * would ease the fullest node. It then need not fit: waiting would end with neither.
+   */
+  boolean isRelief(Cost successor, Cost former, List<Cost> present, Cluster cluster) {
+    List<Cost> both = Stream.concat(present.stream(), Stream.of(successor)).toList();
+    List<Cost> after = both.stream().filter(one -> one.id != former.id).toList();
+    return disk.spareBytes() >= 0
+        && bytesOfNode(both, cluster) >= diskBytes(present, cluster)
+        && bytesOfNode(after, cluster) < bytesOfNode(present, cluster);
+  }
+
+  /** As a part of the budget; 0 while the leader's own disk is too full to tell of others. */
+  double diskUse(List<Cost> all, Cluster cluster) {
+    return disk.spareBytes() < 0
+        ? 0
+        : bytesOfNode(all, cluster) / Math.max(1, diskBytes(all, cluster));
+  }
+
+  /** As a part of the budget. */
+  double cpuUse(List<Cost> all, Cluster cluster) {
+    return all.stream().mapToDouble(Cost::cores).sum()
+        / (cpuShare * host.cores() * GroupKeepers.machines(cluster));
+  }
+
+  private double diskBytes(List<Cost> present, Cluster cluster) {
+    return diskShare * ((double) disk.spareBytes() + bytesOfNode(present, cluster));
+  }
+
+  /** What the fullest node has: the first slices of one table, or an even part of everything. */
+  private static double bytesOfNode(Collection<Cost> all, Cluster cluster) {
+    ToLongFunction<Cost> ofSlice = one -> one.bytes / one.slices;
+    long ofTable =
+        all.stream()
+            .collect(Collectors.groupingBy(Cost::table, Collectors.summingLong(ofSlice)))
+            .values()
+            .stream()
+            .reduce(0L, Math::max);
+    double even =
+        (double) all.stream().mapToLong(Cost::bytes).sum()
+            * COPIES
+            / Math.max(COPIES, cluster.active().size());
+    return Math.max((double) ofTable, even);
+  }
+}

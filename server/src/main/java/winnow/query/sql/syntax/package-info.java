@@ -1,0 +1,2 @@
+/** Parses a query's text. */
+package winnow.query.sql.syntax;

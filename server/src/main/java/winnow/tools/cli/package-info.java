@@ -1,0 +1,2 @@
+/** The commands of {@code winnow}. */
+package winnow.tools.cli;
