@@ -120,6 +120,11 @@ SELECT pg_advisory_unlock(9);
 SQL
 }
 
+# Leaves a member joining: its node is admitted, and then finds that node 0 has its SQL port.
+fail_to_join() {
+  ! "$winnow" node --dir "$dir/joining" --memory 512m --join 127.0.0.1:29100 --listen 127.0.0.1:32100
+}
+
 up --set ledger.snapshot_entries=10
 lock 1
 {
@@ -147,6 +152,7 @@ lock 1
 # An emptied node retires its former self. No snapshot follows, so every start replays that entry.
 rm -r "$dir/node-2"
 up --set ledger.snapshot_entries=2000
+fail_to_join
 lock 2
 {
   send 2401 2500 1

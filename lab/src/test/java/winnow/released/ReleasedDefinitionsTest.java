@@ -31,7 +31,7 @@ import winnow.lab.cluster.Sql;
 class ReleasedDefinitionsTest {
   private static final String OF_050 = "0.5.0.tar.gz";
   static final List<String> ARCHIVES =
-      List.of(OF_050, "0.6.0.tar.gz", "0.7.0.tar.gz", "0.8.0.tar.gz");
+      List.of(OF_050, "0.6.0.tar.gz", "0.7.0.tar.gz", "0.8.0-SNAPSHOT.tar.gz", "0.8.0.tar.gz");
 
   @TempDir Path dir;
 

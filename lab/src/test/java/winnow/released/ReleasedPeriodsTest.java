@@ -19,7 +19,8 @@ import winnow.lab.cluster.Sql;
 
 /** Releases since 0.6.0 kept versions, materialized views, expired rows and closed periods. */
 class ReleasedPeriodsTest {
-  static final List<String> ARCHIVES = List.of("0.6.0.tar.gz", "0.7.0.tar.gz", "0.8.0.tar.gz");
+  static final List<String> ARCHIVES =
+      List.of("0.6.0.tar.gz", "0.7.0.tar.gz", "0.8.0-SNAPSHOT.tar.gz", "0.8.0.tar.gz");
 
   @TempDir Path dir;
 

@@ -31,7 +31,7 @@ public final class ClusterLevel {
 
   /** At which this release can run. Raise it with anything that the last release could not read. */
   public static int highest() {
-    return 3;
+    return 4;
   }
 
   /** In a process that is no node, it is this release's. The first counts as {@link #LOWEST}. */

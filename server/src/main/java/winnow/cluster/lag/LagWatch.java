@@ -27,7 +27,7 @@ public final class LagWatch {
   private static final long LEAST_GAP_MILLIS = 30;
 
   private static final long MOST_GAP_MILLIS = 130;
-  private static final int LEADING_LEVEL = 3;
+  private static final int LEADING_LEVEL = 4;
   private static final Logger LOG = LoggerFactory.getLogger(LagWatch.class);
 
   private final Host host;

@@ -25,7 +25,7 @@ public record Storage(
     @Nullable Trouble trouble,
     TreePMap<Long, Long> cold,
     @Nullable Predecessor former) {
-  public static final int LEVEL = 3;
+  public static final int LEVEL = 4;
 
   /** What is kept of a replaced storage. */
   public record Predecessor(long id, BucketAddress address, @Nullable Keys keys, Saved last) {}

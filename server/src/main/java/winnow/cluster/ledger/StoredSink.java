@@ -23,7 +23,7 @@ public record StoredSink(
     int turn,
     @Nullable Failure failure,
     long heldSince) {
-  public static final int LEVEL = 3;
+  public static final int LEVEL = 4;
 
   /**
    * What CREATE SINK said.

@@ -15,7 +15,7 @@ public record Timeline(long pages, List<Stamp> recent, long firstPage, long firs
   static final Timeline EMPTY = new Timeline(0, List.of(), 0, 0);
 
   /** From which pages are forgotten. */
-  public static final int FORGETTING_LEVEL = 3;
+  public static final int FORGETTING_LEVEL = 4;
 
   /** Stands for the time of day where the voters have not agreed on one. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;

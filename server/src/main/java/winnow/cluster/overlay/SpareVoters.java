@@ -8,7 +8,7 @@ import winnow.cluster.ledger.Cluster;
  * on F + k + 1. So one that answers still has it, if k are silent and F have forgotten it.
  */
 public final class SpareVoters {
-  private static final int LEVEL = 3;
+  private static final int LEVEL = 4;
   private static final int MOST = 2;
 
   /** Each voter costs the leader a call for each entry, which a smaller cluster would feel. */

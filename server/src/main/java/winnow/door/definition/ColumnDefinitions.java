@@ -38,7 +38,7 @@ import winnow.query.sql.syntax.Tokens;
 
 /** What statements do to a table's columns, and to the views that read those. */
 final class ColumnDefinitions {
-  private static final int LEVEL = 3;
+  private static final int LEVEL = 4;
   private static final int MAX_COLUMNS = 1600;
 
   /** Every plan that scans a table carries its defaults. */

@@ -30,12 +30,14 @@ import winnow.door.session.syntax.Statement;
 import winnow.door.session.syntax.TableShapes;
 import winnow.query.engine.QueryEngine;
 import winnow.query.projection.Projections;
-import winnow.query.projection.WantedGroups;
 import winnow.query.sql.syntax.Tokens;
 
 /** The statements that make, change and drop tables and views. Each returns its tag. */
 record RelationDefinitions(Sessions node, CatalogEdit edit) {
   private static final SqlState WRONG_KIND = new SqlState("42809");
+
+  /** The level from which what a materialized view keeps can be planned. */
+  private static final int MATERIALIZED_LEVEL = 3;
 
   String createTable(Statement.CreateTable create) {
     String name = create.name();
@@ -103,7 +105,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
 
   String createMaterializedView(Statement.CreateMaterializedView create) {
     if (isFree(create.view().name(), create.ifNotExists())) {
-      ClusterLevel.require(WantedGroups.LEVEL, "CREATE MATERIALIZED VIEW");
+      ClusterLevel.require(MATERIALIZED_LEVEL, "CREATE MATERIALIZED VIEW");
       createView(create.view(), true);
     }
     return "CREATE MATERIALIZED VIEW";

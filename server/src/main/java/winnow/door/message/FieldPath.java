@@ -20,7 +20,7 @@ public record FieldPath(List<String> names, boolean outside) {
   public static final FieldPath DELETED = new FieldPath(List.of("$deleted"), true);
 
   /** From it on, every node knows the {@linkplain #isComputed computed} fields. */
-  public static final int COMPUTED_LEVEL = 3;
+  public static final int COMPUTED_LEVEL = 4;
 
   private static final String CONSTANT = "$const";
 

@@ -18,7 +18,7 @@ import winnow.query.exec.vector.Vectors;
 public record WantedGroups(
     int firstDay, int lastDay, long @Nullable [] leads, int slice, int slices, long start) {
   /** Below this level of the cluster, no keeper can be asked. */
-  public static final int LEVEL = 3;
+  public static final int LEVEL = 4;
 
   public static final WantedGroups ALL =
       new WantedGroups(0, GroupPositions.LAST_DAY, null, 0, 1, 0);

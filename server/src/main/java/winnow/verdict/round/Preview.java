@@ -1,6 +1,7 @@
 package winnow.verdict.round;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Message;
 import winnow.base.host.Setting;
 import winnow.base.host.Settings;
@@ -21,7 +22,7 @@ import winnow.verdict.round.credit.Pace;
 public record Preview(
     long id, long round, long mapVersion, List<Round.Slice> slices, List<Keys> keys, boolean eager)
     implements Message {
-  private static final int LEVEL = 3;
+  private static final int LEVEL = 4;
 
   /**
    * The keys of rows {@code [from, to)} of an extent, as if their numbers were their offsets.
@@ -54,8 +55,13 @@ public record Preview(
    * may be previewed meanwhile, but are numbered only after their report.
    *
    * @param eager how many of its writes are {@link EagerWait eager}
+   * @param report only from 0.8.0-SNAPSHOT, which offered keys together with their report
    */
-  public record Offer(Keys keys, int eager) implements Message {}
+  public record Offer(Keys keys, int eager, Report.@Nullable Durable report) implements Message {
+    public Offer(Keys keys, int eager) {
+      this(keys, eager, null);
+    }
+  }
 
   /** From a node to the leader: what its copies would answer, if the round were committed. */
   public record Answer(long id, List<Report.Verdict> verdicts) implements Message {}

@@ -201,8 +201,12 @@ public final class Sequencer {
   }
 
   private void take(Preview.Offer offer) {
-    previews.take(offer);
-    wakeAt(nextEntryMillis);
+    if (offer.report() != null) {
+      take(List.of(offer.report()));
+    } else {
+      previews.take(offer);
+      wakeAt(nextEntryMillis);
+    }
   }
 
   private void take(Preview.Answer answer) {

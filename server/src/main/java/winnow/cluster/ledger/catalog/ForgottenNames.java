@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param bits as {@link BitSet#toByteArray} gives them; never modified
  */
 public record ForgottenNames(long until, byte[] bits) {
-  public static final int LEVEL = 3;
+  public static final int LEVEL = 4;
   static final ForgottenNames NONE = new ForgottenNames(0, new byte[0]);
 
   /** With these, one new name in a hundred is a false hit after 100,000 have been forgotten. */

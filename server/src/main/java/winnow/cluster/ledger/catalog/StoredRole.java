@@ -29,7 +29,7 @@ public record StoredRole(
   public static final int UNLIMITED = -1;
 
   /** From it on, a role can be barred, and its password can expire. */
-  public static final int LOGINS_LEVEL = 3;
+  public static final int LOGINS_LEVEL = 4;
 
   public StoredRole {
     rights = Sets.immutableEnumSet(rights);

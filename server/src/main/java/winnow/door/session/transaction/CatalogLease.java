@@ -33,7 +33,7 @@ public final class CatalogLease {
   /** In a small cluster below {@link #LEVEL}, whose members cannot be asked what they have. */
   static final long SHORT_MILLIS = 20;
 
-  private static final int LEVEL = 3;
+  private static final int LEVEL = 4;
 
   private final Host host;
   private final Ledger ledger;
