@@ -4,9 +4,12 @@ import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskRoom;
 import winnow.base.host.Host;
@@ -29,6 +32,7 @@ public final class SimHost implements Host {
   private final SimNetwork network;
   private final MeterRegistry meters = new CompositeMeterRegistry();
   private final long startMillis;
+  private final List<SimLoop> loops = new ArrayList<>();
   private boolean alive = true;
   private long pausedUntilMicros;
   private long wokeMicros;
@@ -55,7 +59,9 @@ public final class SimHost implements Host {
 
   @Override
   public Loop loop(String name) {
-    return new SimLoop(name);
+    SimLoop loop = new SimLoop(name);
+    loops.add(loop);
+    return loop;
   }
 
   @Override
@@ -132,6 +138,20 @@ public final class SimHost implements Host {
     pausedUntilMicros = Math.max(pausedUntilMicros, world.nowMicros() + millis * 1000);
   }
 
+  /** Holds up the loops whose names begin so, as a slow disk would, while the others go on. */
+  void setStalled(String prefix, boolean stalled) {
+    loopsNamed(prefix).forEach(loop -> loop.setStalled(stalled));
+  }
+
+  /** The most tasks that wait for any one such loop. */
+  int queuedTasks(String prefix) {
+    return loopsNamed(prefix).mapToInt(loop -> loop.tasks.size()).max().orElseThrow();
+  }
+
+  private Stream<SimLoop> loopsNamed(String prefix) {
+    return loops.stream().filter(loop -> loop.name.startsWith(prefix));
+  }
+
   /** Keeps the machine's one core busy, for as long as its speed makes this much work take. */
   void spend(long micros) {
     long tookMicros = (long) (micros * node.slowness());
@@ -162,6 +182,7 @@ public final class SimHost implements Host {
     private final String name;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private boolean scheduled;
+    private boolean stalled;
 
     SimLoop(String name) {
       this.name = name;
@@ -196,7 +217,17 @@ public final class SimHost implements Host {
       };
     }
 
+    void setStalled(boolean changed) {
+      stalled = changed;
+      if (!scheduled && !tasks.isEmpty()) {
+        scheduleNext();
+      }
+    }
+
     private void scheduleNext() {
+      if (stalled) {
+        return;
+      }
       scheduled = true;
       int limit = random.nextInt(SLOW_TASK_ODDS) == 0 ? SLOW_TASK_MICROS : TASK_MICROS;
       long resumeMicros =

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
+import winnow.cluster.ledger.ExtentCommand;
 
 /** A writer reads the keys of many rows while the ledger numbers them. */
 class EarlyKeysTest {
@@ -56,6 +57,30 @@ class EarlyKeysTest {
   void keysThatFindNoRoomAreReadWithTheirRound() {
     start(3, Map.of("judge.inboxBytes", "100000"));
     writeManyAndCompare(() -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"judge-shuffle", "judge-split"})
+  void aWriterThatCannotReadQueuesLittleAndDropsWhatHasGoneStale(String stalled) {
+    start(3, Map.of("order.previewRows", "0"));
+    t.write(0, 3_000, 1);
+    SimHost writer = t.node(0).host();
+    writer.setStalled(stalled, true);
+    for (long from = 3_000; from < 903_000; from += 3_000) {
+      t.write(from, from + 3_000, 1);
+    }
+    assertThat(writer.queuedTasks(stalled)).isBetween(1, 128);
+
+    t.state().extents().unfrozen().keySet().forEach(this::close);
+    t.world.runUntil(() -> t.state().extents().unfrozen().isEmpty(), 60_000);
+    writer.setStalled(stalled, false);
+    t.world.runUntil(() -> writer.queuedTasks(stalled) == 0, 60_000);
+    t.write(902_000, 905_000, 2);
+    assertThat(t.winners()).containsEntry(902_999L, 1L).hasSize(905_000);
+  }
+
+  private void close(long extent) {
+    t.world.consensus().commit(new ExtentCommand.Close(extent));
   }
 
   /** One feed's statements of all sizes, several at once, with the statement's number as value. */

@@ -18,6 +18,8 @@ final class KeyOffers implements Reports {
   /** Fewer are read along with their neighbours, once their round has come. */
   private static final int LEAST_EARLY_ROWS = 2048;
 
+  private record Unread(int from, int to) {}
+
   private final ShardContext context;
   private final PreviewKeys previewKeys;
   private final KeySplitter splitter;
@@ -28,6 +30,9 @@ final class KeyOffers implements Reports {
 
   /** By extent, the end of the last append whose keys went to the leader. */
   private final Map<Long, Integer> offered = new ConcurrentHashMap<>();
+
+  /** By extent, the rows whose keys wait for the loop. Later reports join them. */
+  private final Map<Long, Unread> unread = new ConcurrentHashMap<>();
 
   private @Nullable KeyLayout lastLayout;
 
@@ -76,7 +81,22 @@ final class KeyOffers implements Reports {
     boolean anyOffered = offered.getOrDefault(extent.id(), 0) > from;
     long leastRows = anyOffered ? previewKeys.mostRows(state) + 1 : LEAST_EARLY_ROWS;
     if (report.rows() - from >= leastRows && extent.holders().contains(context.self())) {
-      loop.execute(() -> splitter.splitEarly(state, extent, from, report.rows(), layoutOf(state)));
+      long id = extent.id();
+      Unread rows = new Unread(from, report.rows());
+      if (unread.merge(id, rows, (old, more) -> new Unread(old.from, more.to)).from == from) {
+        loop.execute(() -> read(id));
+      }
+    }
+  }
+
+  /** Rows that have been numbered meanwhile are left to their round. */
+  private void read(long id) {
+    Unread rows = unread.remove(id);
+    LedgerState state = context.ledger().state();
+    Extent extent = state.extents().unfrozen().get(id);
+    if (rows != null && extent != null && extent.rows() < rows.to) {
+      int from = Math.max(rows.from, extent.rows());
+      splitter.splitEarly(state, extent, from, rows.to, layoutOf(state));
     }
   }
 

@@ -73,6 +73,11 @@ record KeyReader(Store store) {
         slice.table(),
         slice.extent(),
         (copy, second) -> {
+          // The store vouches only for numbered rows. Others may have gone as their extent closed.
+          if (Math.min(copy.rows().rows(), second.rows().rows()) < end) {
+            throw new WinnowException(
+                SqlState.UNAVAILABLE, "extent " + slice.extent() + " ends before row " + end);
+          }
           for (int from = first, to; from < end; from = to) {
             int most = end - from <= CHUNK_ROWS ? end : chunkEnd(from, end);
             Chunk chunk = chunk(hash, copy, second, span, from, most);

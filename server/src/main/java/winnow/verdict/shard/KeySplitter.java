@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
+import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
 import winnow.verdict.shard.Messages.Part;
@@ -24,26 +26,34 @@ final class KeySplitter {
   /** A slice travels in one message, which must fit in the heap of the smallest node. */
   private static final long MAX_SLICE_BYTES = 10 << 20;
 
+  /** How many parts may be unfinished for each helper. Early ones leave most room to rounds. */
+  private static final int MOST_PARTS = 256;
+
+  private static final int MOST_PARTS_FOR_EARLY = 16;
+
   private interface Rows {
     void accept(int from, int to);
   }
 
+  private final Ledger ledger;
   private final long roundBytes;
   private final EarlyKeys early;
   private final Counter earlyRows;
   private final KeyReader reader;
-  private final List<Loop> helpers = new ArrayList<>();
+  private final List<ReadingQueue> helpers = new ArrayList<>();
   private int turn;
 
   KeySplitter(ShardContext context, KeyReader reader) {
     this.reader = reader;
+    this.ledger = context.ledger();
     this.roundBytes = 2 * context.tuning().inboxBytes();
     this.early = new EarlyKeys(context.tuning().inboxBytes() / 4);
     this.earlyRows = context.host().meters().counter("winnow.judge.rows.early");
     int threads = context.tuning().threads();
     int count = Math.clamp(context.host().cores() / 3, Math.ceilDiv(threads, 2), threads);
     for (int i = 0; i < count; i++) {
-      helpers.add(context.host().loop("judge-split-" + i));
+      Loop loop = context.host().loop("judge-split-" + i);
+      helpers.add(new ReadingQueue(loop, MOST_PARTS, KeySplitter::tooLarge));
     }
   }
 
@@ -74,11 +84,10 @@ final class KeySplitter {
                 to,
                 (first, end) ->
                     parts.add(
-                        nextHelper()
-                            .submit(
-                                () ->
-                                    reader.split(
-                                        state, slice, first, end, extent, layout, packed))));
+                        onHelper(
+                            extent.id(),
+                            end,
+                            () -> reader.split(state, slice, first, end, extent, layout, packed))));
           } else {
             parts.add(
                 CompletableFuture.supplyAsync(
@@ -105,7 +114,8 @@ final class KeySplitter {
 
   /** Begins on an extent's durable rows {@code [from, to)}, which have no numbers yet. */
   void splitEarly(LedgerState state, Extent extent, int from, int to, KeyLayout layout) {
-    if (early.makeRoom(state)) {
+    if (early.makeRoom(state)
+        && helpers.stream().allMatch(helper -> helper.size() < MOST_PARTS_FOR_EARLY)) {
       Round.Slice unnumbered = new Round.Slice(extent.id(), extent.table(), from, to, from);
       inParts(
           from,
@@ -117,11 +127,12 @@ final class KeySplitter {
                   end,
                   layout.map().version(),
                   packed ->
-                      nextHelper()
-                          .submit(
-                              () ->
-                                  reader.split(
-                                      state, unnumbered, first, end, extent, layout, packed))));
+                      onHelper(
+                          extent.id(),
+                          end,
+                          () ->
+                              reader.split(
+                                  state, unnumbered, first, end, extent, layout, packed))));
     }
   }
 
@@ -133,9 +144,19 @@ final class KeySplitter {
     }
   }
 
-  private Loop nextHelper() {
+  /** Queues the reading of an extent's rows that end at an offset. */
+  private <T> CompletableFuture<T> onHelper(long extent, int end, Supplier<T> reading) {
     turn = (turn + 1) % helpers.size();
-    return helpers.get(turn);
+    return helpers.get(turn).submit(() -> mayAwaitVerdict(extent, end - 1), reading);
+  }
+
+  /** A row beyond the end of a closed extent never gets a number. */
+  private boolean mayAwaitVerdict(long id, int row) {
+    LedgerState state = ledger.state();
+    Extent extent = state.extents().unfrozen().get(id);
+    return extent != null
+        && row >= extent.seqs().rowsBelow(state.watermark())
+        && (!extent.closed() || row < extent.storedRows());
   }
 
   private static WinnowException tooLarge() {

@@ -1,6 +1,7 @@
 package winnow.verdict.shard;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -16,12 +17,18 @@ final class KeySupply {
   private static final long LEDGER_LAG_MILLIS = 1000;
   private static final long IDLE_MILLIS = 10_000;
 
+  private static final int MOST_REQUESTS = 4096;
+
+  /** By then, whoever asked has given up. */
+  private static final long STALE_MILLIS = 30_000;
+
   private final ShardContext context;
   private final KeyReader reader;
   private final Shards shards;
-  private final Loop urgent;
-  private final Loop bulk;
-  private final Loop donating;
+  private final Loop bulkLoop;
+  private final ReadingQueue urgent;
+  private final ReadingQueue bulk;
+  private final ReadingQueue donating;
   private final SharedKeys shared;
 
   /**
@@ -33,25 +40,38 @@ final class KeySupply {
     this.context = context;
     this.reader = reader;
     this.shards = shards;
-    this.urgent = context.host().loop("judge-overdue");
-    this.bulk = context.host().loop("judge-supply");
-    this.donating = context.host().loop("judge-donate");
+    this.bulkLoop = context.host().loop("judge-supply");
+    this.urgent = queueOf(context.host().loop("judge-overdue"));
+    this.bulk = queueOf(bulkLoop);
+    this.donating = queueOf(context.host().loop("judge-donate"));
     // While the watermark waits for a rebuild, few rounds come to fill the inbox.
     this.shared = new SharedKeys(context.tuning().inboxBytes() / 2);
   }
 
+  private static ReadingQueue queueOf(Loop loop) {
+    return new ReadingQueue(
+        loop,
+        MOST_REQUESTS,
+        () -> new WinnowException(SqlState.UNAVAILABLE, "this node is behind with reading keys"));
+  }
+
   void start() {
-    bulk.every(IDLE_MILLIS, shared::clearIfIdle);
-    context.network().serve(ReadKeys.class, urgent, (_, request) -> readKeys(request));
+    bulkLoop.every(IDLE_MILLIS, shared::clearIfIdle);
+    context.network().serve(ReadKeys.class, context.loop(), (_, request) -> readKeys(request));
     context.network().serve(ReadWinners.class, context.loop(), (_, request) -> donate(request));
   }
 
   private CompletableFuture<Stretch> readKeys(ReadKeys request) {
+    ReadingQueue queue = request.maxBytes() == ReadKeys.WHOLE ? urgent : bulk;
     return context
         .ledger()
         .await(state -> state.index() >= request.ledgerIndex(), LEDGER_LAG_MILLIS)
-        .thenApplyAsync(
-            state -> read(state, request), request.maxBytes() == ReadKeys.WHOLE ? urgent : bulk);
+        .thenCompose(state -> queue.submit(whileAwaited(), () -> read(state, request)));
+  }
+
+  private BooleanSupplier whileAwaited() {
+    long untilMillis = context.now() + context.host().patience().millis(STALE_MILLIS);
+    return () -> context.now() < untilMillis;
   }
 
   private Stretch read(LedgerState state, ReadKeys request) {
@@ -69,6 +89,7 @@ final class KeySupply {
           new WinnowException(SqlState.UNAVAILABLE, "this node has no later winners of the range"));
     }
     return donating.submit(
+        whileAwaited(),
         () -> {
           LedgerState state = context.ledger().state();
           Stretch stretch =

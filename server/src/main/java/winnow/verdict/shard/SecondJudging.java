@@ -9,6 +9,8 @@ import java.util.function.Function;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;
@@ -67,6 +69,10 @@ record SecondJudging(
 
   /** Reads the range's keys a bounded step at a time. */
   private CompletableFuture<Boolean> agreesFrom(Source source) {
+    if (context.ledger().state().watermark() >= round.endSeq()) {
+      return CompletableFuture.failedFuture(
+          new WinnowException(SqlState.UNAVAILABLE, "the round has had its verdicts"));
+    }
     Span span = source.span();
     long stepBytes = context.tuning().stretchBytes() / SLICES_AT_ONCE;
     ReadKeys request = new ReadKeys(state.index(), span, range, ReadKeys.WHOLE, stepBytes);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ final class Shuffle {
   private final Shards shards;
   private final Loop loop;
   private final RollCall rollCall;
+  private final AtomicBoolean lookIsQueued = new AtomicBoolean();
 
   private @Nullable KeyLayout layout;
   private @Nullable Seating seated;
@@ -64,7 +66,7 @@ final class Shuffle {
         .subscribe(
             Runnable::run,
             state -> {
-              if (!state.order().uncovered().isEmpty()) {
+              if (!state.order().uncovered().isEmpty() && !lookIsQueued.getAndSet(true)) {
                 loop.execute(this::sendNewRounds);
               }
             });
@@ -72,6 +74,7 @@ final class Shuffle {
 
   /** Looks at the newest state only, since a round that is covered needs no sending. */
   private void sendNewRounds() {
+    lookIsQueued.set(false);
     LedgerState state = context.ledger().state();
     if (state.order().nextRound() == nextRound) {
       return;

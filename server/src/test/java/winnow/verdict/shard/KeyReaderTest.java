@@ -1,11 +1,13 @@
 package winnow.verdict.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,9 +19,13 @@ import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.KeyEncoding;
 import winnow.base.row.SeqMap;
+import winnow.base.row.SqlState;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Round;
 import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
 import winnow.rows.segment.SegmentWriter;
@@ -71,6 +77,26 @@ class KeyReaderTest {
     }
     assertThat(found.equals(List.of(keys))).as("every key is read once, in order").isTrue();
     assertThat(largestReadBytes).isLessThan(2 << 20);
+  }
+
+  @Test
+  void rowsThatWentAsTheirExtentClosedAreNeitherReadNorTakenForDamage() {
+    Extent extent =
+        new Extent(
+            1, 1, List.of(0), 1, List.of(1), false, SeqMap.EMPTY, new RoaringBitmap(), 0, false);
+    KeyLayout layout =
+        new KeyLayout(
+            new KeyMap(1, List.of(new KeyMap.Range(0, KeyMap.HASH_SPACE, List.of(1))), List.of()));
+    Round.Slice unnumbered = new Round.Slice(1, 1, 2, 5, 2);
+    try (Segment segment = freeze(new String[] {"a", "b"})) {
+      KeyReader reader = new KeyReader(new OneCopy(segment));
+
+      assertThatThrownBy(
+              () -> reader.split(LedgerState.EMPTY, unnumbered, 2, 5, extent, layout, _ -> {}))
+          .isInstanceOfSatisfying(
+              WinnowException.class,
+              refusal -> assertThat(refusal.state()).isEqualTo(SqlState.UNAVAILABLE));
+    }
   }
 
   private Segment freeze(String[] keys) {
@@ -130,6 +156,11 @@ class KeyReaderTest {
     @Override
     public Rows rows() {
       return new OneColumn() {
+        @Override
+        public int rows() {
+          return segment.rows();
+        }
+
         @Override
         public Batch read(int[] columns, int from, int to) {
           return noted(segment.read(columns, from, to));
