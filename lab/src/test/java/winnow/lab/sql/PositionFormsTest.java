@@ -10,6 +10,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever could be a position is checked, or refused until a plain bound stands beside it. */
 class PositionFormsTest extends OnFollowedTable {
@@ -159,7 +161,9 @@ class PositionFormsTest extends OnFollowedTable {
     for (String report :
         List.of(
             "_seq > (SELECT max(_seq) - 2 FROM t)",
-            "_seq + 2 > (SELECT max(_seq) FROM raw.t)",
+            "_seq > (SELECT max(_seq - 2) FROM t)",
+            "_seq >= (SELECT min(_seq) FROM (SELECT _seq FROM t ORDER BY _seq DESC LIMIT 2) last)",
+            "_seq > (SELECT max(_seq) FROM raw.t) - 2",
             "_seq BETWEEN (SELECT min(_seq) FROM t) AND (SELECT max(_seq) FROM t)",
             "_seq >= (SELECT _seq FROM t ORDER BY _seq DESC LIMIT 1 OFFSET 1)",
             "arrival_time(_seq) >= (SELECT max(arrival_time(_seq)) FROM t)")) {
@@ -175,6 +179,58 @@ class PositionFormsTest extends OnFollowedTable {
             "(SELECT max(_seq) FROM seen)")) {
       refused("22023", job, where + "_seq >= " + kept.replace("#", Long.toString(position)));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_seq >= (SELECT min(_seq) FROM t) + 2",
+        "_seq - 2 >= (SELECT min(_seq) FROM t)",
+        "_seq >= (SELECT _seq FROM t WHERE id = 1) + 2",
+        "_seq >= (SELECT min(_seq + 2) FROM raw.t)",
+        "_seq >= (SELECT _seq FROM t ORDER BY _seq LIMIT 1) + 2",
+        "_seq >= (SELECT max(_seq) + 1 FROM (SELECT _seq FROM t ORDER BY _seq LIMIT 2) seen)"
+      })
+  void aDistanceFromTheFirstRowIsAJobsPosition(String bound) throws SQLException {
+    String follow = "SELECT id FROM t WHERE " + bound;
+    execute(admin, "INSERT INTO t VALUES (3), (4), (5)");
+    assertThat(rows(job, follow)).containsExactlyInAnyOrder("3", "4", "5");
+
+    execute(admin, COPY + SWAP);
+    execute(admin, "INSERT INTO t VALUES (6)");
+    refused("22023", job, follow);
+
+    execute(admin, "CREATE TABLE u (id int PRIMARY KEY); INSERT INTO u VALUES (1), (2)");
+    long floor = number(admin, "SELECT watermark()");
+    execute(admin, "INSERT INTO u VALUES (3), (4), (5)");
+    execute(admin, "ALTER TABLE u EXPIRE BEFORE " + floor);
+    refused("72000", job, follow.replaceAll("\\bt\\b", "u"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"excluded.t", "keys.t"})
+  void aJobThatFollowsLosersOrKeysIsToldOfASwap(String source) throws SQLException {
+    execute(admin, "INSERT INTO t VALUES (1)");
+    String follow = "SELECT id FROM " + source + " WHERE _seq >= ";
+    long seen = number(admin, "SELECT watermark()");
+    assertThat(rows(job, follow + seen)).isEmpty();
+
+    execute(admin, COPY.replace("TABLE t;", "SELECT id FROM raw.t ORDER BY _seq;") + SWAP);
+
+    refused("22023", job, follow + seen);
+    assertThat(rows(job, follow + 0)).contains("1");
+    assertThat(rows(job, follow + number(admin, "SELECT watermark()"))).isEmpty();
+  }
+
+  @Test
+  void aJobThatFollowsKeysIsRefusedOnlyOnceSomeMayBeForgotten() throws SQLException {
+    execute(admin, "INSERT INTO t VALUES (3)");
+    String follow = "SELECT id FROM keys.t WHERE _seq >= " + position;
+    expireAll();
+    assertThat(rows(job, follow)).containsExactly("3");
+
+    execute(admin, "ALTER TABLE t CLOSE id BEFORE 10");
+    refused("72000", job, follow);
   }
 
   @Test

@@ -47,6 +47,7 @@ final class NumberUses {
    * @param isRequired whether each row has to pass it
    * @param markers the rows from whose numbers the position is computed
    * @param hasDefault whether a default or a later row may stand in for a marker that is missing
+   * @param isComputed whether it is no marker's own number or time, as one at a distance is not
    */
   record Bound(
       Position position,
@@ -56,7 +57,8 @@ final class NumberUses {
       boolean mayStart,
       boolean isRequired,
       Set<NumberedRows> markers,
-      boolean hasDefault) {}
+      boolean hasDefault,
+      boolean isComputed) {}
 
   private enum Form {
     NUMBER,
@@ -364,7 +366,8 @@ final class NumberUses {
               isLower || effect == Effect.UNKNOWN || place.mayBeSubtracted,
               effect == Effect.REQUIRED && value.isOwn,
               other.rows,
-              other.hasDefault);
+              other.hasDefault,
+              other.form == Form.OTHER);
       found = new Use(value.rows, test, bound);
       if (value.isOwn && position.isSingle()) {
         break;

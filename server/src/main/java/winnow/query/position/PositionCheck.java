@@ -194,7 +194,8 @@ public final class PositionCheck {
     for (Span span : markers.replaced(bound.byTime())) {
       OptionalLong marker =
           leastFrom(bound.position().cut(bound.byTime(), false), Long.MIN_VALUE, markers);
-      if (marker.isPresent() && marker.getAsLong() <= span.last()) {
+      // A copy has other distances between its rows.
+      if (marker.isPresent() && (bound.isComputed() || marker.getAsLong() <= span.last())) {
         throw bound.position().isHidden(query)
             ? hidden(markers)
             : unchecked(markers, "takes its position from a row that was numbered anew");

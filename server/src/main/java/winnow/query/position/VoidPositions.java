@@ -48,13 +48,13 @@ record VoidPositions(
     Catalog catalog = query.state().catalog();
     ExpiryBound floors = query.floorOf(scan);
     long watermark = query.watermark();
-    long floor =
-        scan.mode() != Plan.Mode.KEYS && floors.isWholeAt(watermark) ? floors.at(watermark) : 0;
-    if (scan.mode() == Plan.Mode.EXCLUDED || scan.mode() == Plan.Mode.KEYS) {
-      // Only winners come again in a copy, or when feeds resend what a backup lacks.
-      return new VoidPositions(query, scan, floor, 0, List.of());
-    }
     long table = scan.table().id();
+    // The keys of expired rows stay until they are spent.
+    boolean lacksExpired =
+        scan.mode() == Plan.Mode.KEYS
+            ? catalog.objects().lifetimeOf(table).mayLoseStubs()
+            : floors.isWholeAt(watermark);
+    long floor = lacksExpired ? floors.firstKeptAt(watermark) : 0;
     long replacedAt = PastNames.replacedAt(catalog, table, scan.table().name(), watermark);
     for (String name : query.viewBounds().views()) {
       View view = catalog.views().get(name);

@@ -47,8 +47,8 @@ export const errorText = (error) => [error.message, error.hint].join("\n").trim(
  * @param {string} sql
  * @returns {Promise<Record<string, Value>[]>}
  */
-export async function records(sql, signal = AbortSignal.timeout(STATUS_TIMEOUT_MS)) {
-  const response = await fetch("query", { method: "POST", body: sql, signal });
+export async function records(sql, signal = AbortSignal.timeout(STATUS_TIMEOUT_MS), settings = "") {
+  const response = await fetch(`query${settings}`, { method: "POST", body: sql, signal });
   /** @type {{columns: Column[], rows: Value[][], error?: {message: string}}} */
   const { columns, rows, error } = await response.json();
   if (error) throw new Error(errorText(error));

@@ -53,6 +53,14 @@ let loading = null;
 let chosen = null;
 
 /**
+ * The panel pages through rows from before a swap, which the check of positions would refuse. It
+ * starts again by itself when the table or its floor changes, and after any error.
+ * @param {string} sql
+ * @param {AbortSignal} signal
+ */
+const amongLosers = (sql, signal) => records(sql, signal, "?winnow.check_positions=off");
+
+/**
  * One page of differing resends, each after its winner.
  * @param {string} table
  * @param {Record<string, Value>[]} losers
@@ -89,7 +97,7 @@ async function pairWithWinners(table, losers) {
  * @returns {Promise<View>}
  */
 async function countFurther(view, signal) {
-  const [added = {}] = await records(
+  const [added = {}] = await amongLosers(
     "SELECT count(*) AS duplicates, count(*) FILTER (WHERE _differs) AS differing," +
       " count(*) - count(_differs) AS uncompared," +
       ` watermark() AS mark FROM excluded.${view.table} WHERE _seq >= ${view.until}`,
@@ -130,7 +138,7 @@ async function firstPage(all, signal) {
   const floor = await chosenFloor(signal);
   const table = `"${choice.value.replaceAll('"', '""')}"`;
   const latest = `SELECT _seq FROM excluded.${table} ORDER BY _seq DESC LIMIT ${RECENT_DUPLICATES}`;
-  const [{ n, seq } = {}] = await records(
+  const [{ n, seq } = {}] = await amongLosers(
     `SELECT count(*) AS n, min(_seq) AS seq FROM (${latest}) AS latest`,
     signal,
   );
@@ -141,7 +149,7 @@ async function firstPage(all, signal) {
 
 /** @param {View} view @param {AbortSignal} signal @returns {Promise<View>} */
 async function olderPage(view, signal) {
-  const [last] = await records(
+  const [last] = await amongLosers(
     `SELECT _seq ${between(view, view.since, view.before)} DESC OFFSET ${PAGE_RESENDS - 1} LIMIT 1`,
     signal,
   );
@@ -151,7 +159,7 @@ async function olderPage(view, signal) {
 /** @param {View} view @param {AbortSignal} signal @returns {Promise<View>} */
 async function newerPage(view, signal) {
   if (view.newer <= PAGE_RESENDS) return { ...view, newer: 0, before: view.until };
-  const [next] = await records(
+  const [next] = await amongLosers(
     `SELECT _seq ${between(view, view.before, view.until)} OFFSET ${PAGE_RESENDS} LIMIT 1`,
     signal,
   );
@@ -209,7 +217,7 @@ async function load(find, busyNote) {
   try {
     const view = await find(signal);
     if (!hasShownRows(view)) {
-      const losers = await records(
+      const losers = await amongLosers(
         `SELECT _seq, _winner_seq, * ${between(view, view.since, view.before)} DESC LIMIT ${PAGE_RESENDS}`,
         signal,
       );
