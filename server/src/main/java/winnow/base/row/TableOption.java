@@ -2,6 +2,7 @@ package winnow.base.row;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What CREATE TABLE ... WITH and ALTER TABLE ... SET can say of a table. */
@@ -17,14 +18,38 @@ public enum TableOption {
   SPLIT_OLD_LOADS,
   NAMES_SINCE;
 
-  /** Those that act as time passes. A restore leaves them off. */
-  public static final List<TableOption> RULES = List.of(RETENTION, CLOSE_AFTER, KEEP_LOCAL);
+  /** What becomes of an option in a table that takes another's place, by a swap or a restore. */
+  public enum Succession {
+    /** It decides keys, answers or what may expire, so a successor must have it alike. */
+    REQUIRED,
+    /** A restore keeps it. A copy may differ. */
+    OPTIONAL,
+    /** It acts as time passes. A restore leaves it off, and a copy may differ. */
+    RULE,
+    /** It tells of one table's own numbers. */
+    OWN
+  }
+
+  public static final List<TableOption> RULES = with(Succession.RULE);
 
   private final String sqlName = name().toLowerCase(Locale.ROOT);
 
   /** Its name in SQL, and in {@link Table#options}. */
   public String sqlName() {
     return sqlName;
+  }
+
+  public Succession succession() {
+    return switch (this) {
+      case VERSION_COLUMN, CANCEL_COLUMN, TIME_OF_DAY, EXPIRE_AFTER_BACKUP -> Succession.REQUIRED;
+      case CLOSE_COLUMN -> Succession.OPTIONAL;
+      case RETENTION, CLOSE_AFTER, KEEP_LOCAL -> Succession.RULE;
+      case SPLIT_OLD_LOADS, NAMES_SINCE -> Succession.OWN;
+    };
+  }
+
+  public static List<TableOption> with(Succession... any) {
+    return Stream.of(values()).filter(one -> List.of(any).contains(one.succession())).toList();
   }
 
   /** Whether it names a column. That is stored by its position, which a rename leaves alone. */

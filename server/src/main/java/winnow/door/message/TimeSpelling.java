@@ -32,9 +32,13 @@ public enum TimeSpelling {
 
   /** Whether the table's key could hold a time of day, and no option says how. */
   public static boolean isUnstatedIn(Table table) {
-    return table.option(TableOption.TIME_OF_DAY) == null
-        && table.key().stream()
-            .anyMatch(at -> table.fields().get(at).type().form() != Type.Form.LONG);
+    return table.option(TableOption.TIME_OF_DAY) == null && mattersIn(table);
+  }
+
+  /** Whether the table's key could hold a time of day. */
+  public static boolean mattersIn(Table table) {
+    return table.key().stream()
+        .anyMatch(at -> table.fields().get(at).type().form() != Type.Form.LONG);
   }
 
   public Table statedIn(Table table) {

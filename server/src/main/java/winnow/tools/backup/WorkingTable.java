@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -14,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
+import winnow.base.row.TableOption.Succession;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.Conflicts;
@@ -152,19 +152,14 @@ final class WorkingTable {
 
   /** They come with the name, since expire_after_backup would stop another try's expiry of keys. */
   private String keptOptions(Connection open) throws SQLException {
-    List<TableOption> kept =
-        new ArrayList<>(List.of(TableOption.EXPIRE_AFTER_BACKUP, TableOption.CLOSE_COLUMN));
-    // Below that level, the spelling of every restored table is unknown.
-    if (saved.table().option(TableOption.TIME_OF_DAY) != null
-        && Client.query(open, "SELECT level FROM sys.coverage", row -> row.getInt(1)).getFirst()
-            >= OldRows.LEVEL) {
-      kept.add(TableOption.TIME_OF_DAY);
-    }
+    int level =
+        Client.query(open, "SELECT level FROM sys.coverage", row -> row.getInt(1)).getFirst();
     StringJoiner options =
         new StringJoiner(", ", "ALTER TABLE " + name + " SET (", "); ").setEmptyValue("");
-    for (TableOption option : kept) {
+    for (TableOption option : TableOption.with(Succession.REQUIRED, Succession.OPTIONAL)) {
       String value = saved.table().shownOptions().get(option.sqlName());
-      if (value != null) {
+      // Fixed ones came with the table. Below that level, no table states a fact.
+      if (value != null && !option.isFixed() && (!option.isFact() || level >= OldRows.LEVEL)) {
         options.add(option.sqlName() + " = " + Client.literal(value));
       }
     }

@@ -123,12 +123,13 @@ public final class Changes implements AutoCloseable {
     }
     sources.added().unknownTo(real.catalog()).forEach(link -> add(link.storing(), "", null));
     List<TableSources.Link> links = sources.added().over(TableSources.all(real.catalog()));
-    if (links.isEmpty() || (CopiedTables.leaving(steps()).isEmpty() && !passesName)) {
+    if (!passesName && (links.isEmpty() || CopiedTables.leaving(steps()).isEmpty())) {
       return;
     }
     Swaps swaps = new Swaps(real, over(real).catalog(), links);
     if (checked) {
       copies.addAll(swaps.toCheck(copies));
+      swaps.checkNewHolders(steps());
     }
     swaps.ended().forEach(link -> add(link.removal(), "", null));
   }

@@ -8,6 +8,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.TableCopy;
 import winnow.cluster.ledger.TableSources.Link;
@@ -29,10 +30,12 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
     List<TableCopy> copies = new ArrayList<>();
     for (Link link : links) {
       Table source = before.catalog().table(link.source());
-      if (source != null && givesWay(source, after.table(link.copy()))) {
+      Table successor = after.table(link.copy());
+      if (source != null && successor != null && givesWay(source, successor)) {
         if (link.isInDoubt()) {
           throw otherWinners(source.name(), nameOfCopy(link));
         }
+        Successor.copy(before, successor, source).requireOptions();
         TableCopy copy = new TableCopy(source.id(), source.name(), link.watermark());
         if (checkedAnyway.contains(copy)) {
           continue;
@@ -51,16 +54,54 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
     return copies;
   }
 
+  /**
+   * Checks the tables that get a name which another has or has had, if they can take its feeds. So
+   * one that is filled only later, or by a client, keeps its meaning too.
+   */
+  void checkNewHolders(List<CatalogCommit.Step> steps) {
+    Catalog catalog = before.catalog();
+    for (long id : CatalogCommit.relations(steps)) {
+      Table taker = after.table(id);
+      if (taker == null || taker.name().equals(Relations.name(catalog, id))) {
+        continue;
+      }
+      Table holder = catalog.tables().get(taker.name());
+      Table source = holder != null ? holder : lastHolder(catalog, taker.name());
+      // DROP and CREATE make another table, unless that is a copy.
+      boolean isAnother =
+          source == null
+              || (after.table(source.id()) == null && Relations.name(catalog, id) == null);
+      if (source != null && !isAnother && new Successor(taker, source).hasKeyColumns()) {
+        new Successor(taker, source).requireOptions();
+      }
+    }
+  }
+
+  private static @Nullable Table lastHolder(Catalog catalog, String name) {
+    return catalog
+        .objects()
+        .past()
+        .names()
+        .earlierTargets(name)
+        .boxed()
+        .reduce((_, later) -> later)
+        .map(catalog::table)
+        .orElse(null);
+  }
+
   /** Checks a transaction's rows for tables that have their sources' names already. */
-  static void checkRefills(Catalog catalog, Collection<Link> added) {
+  static void checkRefills(LedgerState state, Collection<Link> added) {
+    Catalog catalog = state.catalog();
     for (Link link : added) {
       Table source = catalog.table(link.source());
-      String copy = Relations.name(catalog, link.copy());
-      if (link.isInDoubt()
-          && source != null
+      Table copy = catalog.table(link.copy());
+      if (source != null
           && copy != null
-          && catalog.objects().past().names().hasMeant(copy, source.id())) {
-        throw otherWinners(source.name(), copy);
+          && catalog.objects().past().names().hasMeant(copy.name(), source.id())) {
+        if (link.isInDoubt()) {
+          throw otherWinners(source.name(), copy.name());
+        }
+        Successor.copy(state, copy, source).requireOptions();
       }
     }
   }
@@ -107,9 +148,7 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
             && (copy.name().equals(source.name())
                 || before.catalog().objects().past().names().hasMeant(copy.name(), source.id()));
     return takesName
-        || (after.table(source.id()) == null
-            && source.key().stream()
-                .allMatch(at -> copy.indexOf(source.fields().get(at).name()) >= 0));
+        || (after.table(source.id()) == null && new Successor(copy, source).hasKeyColumns());
   }
 
   private @Nullable String nameOfCopy(Link link) {

@@ -537,7 +537,7 @@ public final class Transaction {
     try {
       pipelined.awaitTurn();
       if (!copied.added().links().isEmpty() && session.variables().checksCopies()) {
-        Swaps.checkRefills(node.ledger().state().catalog(), copied.added().links().values());
+        Swaps.checkRefills(node.ledger().state(), copied.added().links().values());
       }
       if (changes.size() > 0) {
         changes.relyOn(premisesOfRows());

@@ -40,10 +40,17 @@ public record OldTables(LedgerState state) {
 
   /** The table with the spelling {@link TimeSpelling#UNKNOWN}, if it lacks that fact. */
   public Table withSpelling(Table table) {
-    return TimeSpelling.isUnstatedIn(table)
-            && (hasOldRows(table) || RenumberedRows.isOld(catalog(), table.id()))
+    return TimeSpelling.isUnstatedIn(table) && spellingOf(table) == TimeSpelling.UNKNOWN
         ? TimeSpelling.UNKNOWN.statedIn(table)
         : table;
+  }
+
+  /** That of the table's keys, and of those that a copy makes of its rows. */
+  public TimeSpelling spellingOf(Table table) {
+    return table.option(TableOption.TIME_OF_DAY) == null
+            && (hasOldRows(table) || RenumberedRows.isOld(catalog(), table.id()))
+        ? TimeSpelling.UNKNOWN
+        : TimeSpelling.of(table);
   }
 
   /** Whether a floor may lie inside a large transaction whose span was not recorded. */

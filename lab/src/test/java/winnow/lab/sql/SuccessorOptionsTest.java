@@ -1,0 +1,106 @@
+package winnow.lab.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.lab.cluster.Sql.execute;
+import static winnow.lab.cluster.Sql.number;
+import static winnow.lab.cluster.Sql.rows;
+import static winnow.lab.sql.Refusal.refused;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table that takes another's place has the options that give its rows their meaning. */
+class SuccessorOptionsTest extends OnFollowedTable {
+  private static final String COLUMNS =
+      "(at text, version int, cancelled boolean, void boolean, PRIMARY KEY (at, version))";
+  private static final List<String> OPTIONS =
+      List.of(
+          "cancel_column = cancelled",
+          "time_of_day = short",
+          "expire_after_backup = on",
+          "version_column = version");
+  private static final String RENAMES = "ALTER TABLE s RENAME TO old; ALTER TABLE next RENAME TO s";
+
+  private void source(String options) throws SQLException {
+    execute(admin, "CREATE TABLE s " + COLUMNS + " WITH (" + options + ")");
+    execute(admin, "INSERT INTO s VALUES ('14:30', 1, false), ('14:30', 2, true)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE next (PRIMARY KEY (at, version)) WITH (#) AS TABLE s; " + RENAMES,
+        "CREATE TABLE next (PRIMARY KEY (at, version)) WITH (#) AS TABLE s WITH NO DATA; "
+            + RENAMES,
+        "CREATE TABLE next (PRIMARY KEY (at, version)) WITH (#) AS TABLE s; DROP TABLE s;"
+            + " ALTER TABLE next RENAME TO s",
+        "ALTER TABLE s RENAME TO old; CREATE TABLE s " + COLUMNS + " WITH (#)"
+      })
+  void aSwapIsRefusedUntilEachOptionIsThere(String swap) throws SQLException {
+    source(String.join(", ", OPTIONS));
+
+    for (String lost : OPTIONS.subList(0, 3)) {
+      List<String> others = new ArrayList<>(OPTIONS);
+      others.remove(lost);
+      assertThat(refused("55000", admin, swap.replace("#", String.join(", ", others))))
+          .contains("lacks its " + lost);
+    }
+    assertThat(refused("55000", admin, swap.replace("#", "retention = '1 day'"))).contains(OPTIONS);
+    String otherColumn = String.join(", ", OPTIONS).replace("cancelled", "void");
+    refused("55000", admin, swap.replace("#", otherColumn));
+
+    execute(admin, swap.replace("#", String.join(", ", OPTIONS)));
+    assertThat(number(job, "SELECT count(*) FROM latest.s")).isZero();
+  }
+
+  @Test
+  void aCopyFromAnEarlierTransactionIsCheckedAsItsSourceGoes() throws SQLException {
+    source("expire_after_backup = on");
+    execute(admin, "CREATE TABLE next (PRIMARY KEY (at, version)) AS TABLE s");
+
+    assertThat(refused("55000", admin, "DROP TABLE s"))
+        .contains("ALTER TABLE ... SET (expire_after_backup = on)");
+    execute(admin, "ALTER TABLE next SET (expire_after_backup = true)");
+    execute(admin, "DROP TABLE s");
+  }
+
+  @Test
+  void aTableThatHasTheNameAlreadyIsNotFilledWithKeysOfAnotherSpelling() throws SQLException {
+    source("time_of_day = short");
+    execute(admin, "ALTER TABLE s RENAME TO old");
+    refused("55000", admin, "CREATE TABLE s " + COLUMNS);
+    execute(admin, "CREATE TABLE s (spelt text PRIMARY KEY)");
+
+    refused("55000", admin, "INSERT INTO s SELECT at FROM old GROUP BY at");
+    execute(admin, "ALTER TABLE s SET (time_of_day = short)");
+    execute(admin, "INSERT INTO s SELECT at FROM old GROUP BY at");
+    assertThat(rows(job, "TABLE s")).containsExactly("14:30");
+  }
+
+  @Test
+  void aCopyMayMoveColumnsAddVersionsAndLeaveOutRules() throws SQLException {
+    source("version_column = version, retention = '1 day', expire_after_backup = off");
+    String copy =
+        "CREATE TABLE next (PRIMARY KEY (at, version)) WITH (version_column = version,"
+            + " cancel_column = cancelled%s) AS SELECT cancelled, version, at FROM s; "
+            + RENAMES;
+
+    assertThat(refused("55000", admin, copy.formatted(", time_of_day = short")))
+        .contains("time_of_day = full");
+    execute(admin, copy.formatted(""));
+    assertThat(number(job, "SELECT count(*) FROM s")).isEqualTo(2);
+  }
+
+  @Test
+  void aTableThatIsDroppedAndMadeAgainIsAnother() throws SQLException {
+    source(String.join(", ", OPTIONS));
+
+    execute(admin, "DROP TABLE s; CREATE TABLE s " + COLUMNS);
+
+    assertThat(rows(job, "SELECT * FROM sys.table_options")).isEmpty();
+  }
+}

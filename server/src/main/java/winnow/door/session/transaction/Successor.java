@@ -1,0 +1,59 @@
+package winnow.door.session.transaction;
+
+import java.util.Map;
+import java.util.StringJoiner;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.TableOption;
+import winnow.base.row.TableOption.Succession;
+import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.OldRows;
+import winnow.door.message.TimeSpelling;
+import winnow.door.session.upgraded.OldTables;
+
+/** A table that takes the place of a source, and must mean the same to its feeds and readers. */
+record Successor(Table table, Table source) {
+  /** With the spelling that the source's rows have, which are in the copy now. */
+  static Successor copy(LedgerState state, Table copy, Table source) {
+    // Below that level no table can state a spelling, and old releases may have filled both.
+    return state.releases().level() < OldRows.LEVEL
+        ? new Successor(copy, source)
+        : new Successor(copy, new OldTables(state).spellingOf(source).statedIn(source));
+  }
+
+  /** Whether it has columns with the names of the source's key, and so can take the same feeds. */
+  boolean hasKeyColumns() {
+    return source.key().stream().allMatch(at -> table.indexOf(source.fields().get(at).name()) >= 0);
+  }
+
+  /** Throws unless it has each of the source's required options alike. It may add others. */
+  void requireOptions() {
+    Map<String, String> wanted = source.shownOptions();
+    Map<String, String> own = TimeSpelling.of(table).statedIn(table).shownOptions();
+    StringJoiner lacking = new StringJoiner(", ");
+    boolean isFixed = false;
+    for (TableOption option : TableOption.with(Succession.REQUIRED)) {
+      String value = wanted.get(option.sqlName());
+      if (value != null && binds(option, value) && !value.equals(own.get(option.sqlName()))) {
+        String written = option.namesColumn() ? Identifiers.quoteIfNeeded(value) : value;
+        lacking.add(option.sqlName() + " = " + written);
+        isFixed |= option.isFixed();
+      }
+    }
+    if (lacking.length() > 0) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "table \"%s\" cannot give way to one that lacks its %s".formatted(source.name(), lacking),
+          "Give the new table that with %s (%s). To go on without it, SET winnow.check_copies = off."
+              .formatted(isFixed ? "CREATE TABLE ... WITH" : "ALTER TABLE ... SET", lacking));
+    }
+  }
+
+  private boolean binds(TableOption option, String value) {
+    return option == TableOption.TIME_OF_DAY
+        ? TimeSpelling.mattersIn(table)
+        : option.namesColumn() || !value.equals("off");
+  }
+}
