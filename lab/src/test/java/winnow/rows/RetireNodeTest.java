@@ -13,10 +13,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.Folders;
 import winnow.lab.cluster.ProcessCluster;
 
 class RetireNodeTest {
@@ -78,18 +78,24 @@ class RetireNodeTest {
     execute(db, "INSERT INTO t SELECT generate_series(1, 1000)");
     await(db, "SELECT count(*) FROM sys.extents WHERE state = 'frozen'");
     await(second, "SELECT count(*) FROM sys.extents WHERE state = 'frozen'");
+    // The ledger may call it frozen before every holder has its copy.
+    for (int node = 0; node < 3; node++) {
+      while (segments(cluster, node).isEmpty()) {
+        Thread.sleep(50);
+      }
+    }
     cluster.kill(2);
     await(db, "SELECT count(*) FROM sys.nodes WHERE NOT up AND id = " + id);
     return id;
   }
 
+  private static List<Path> segments(ProcessCluster cluster, int node) {
+    return Folders.files(cluster.folder(node).resolve("segments"));
+  }
+
   private static List<Path> blankTheOthersSegments(ProcessCluster cluster) throws IOException {
-    List<Path> blanked = new ArrayList<>();
-    for (int node = 0; node < 2; node++) {
-      try (Stream<Path> files = Files.list(cluster.folder(node).resolve("segments"))) {
-        files.forEach(blanked::add);
-      }
-    }
+    List<Path> blanked = new ArrayList<>(segments(cluster, 0));
+    blanked.addAll(segments(cluster, 1));
     for (Path file : blanked) {
       Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
     }

@@ -142,8 +142,8 @@ final class Dataset {
             server, "CREATE TABLE %s (%s, PRIMARY KEY (%s))".formatted(table.name(), columns, key));
       }
       fill(table, winnow, postgres, dice);
+      Sql.execute(postgres, "ANALYZE " + table.name());
     }
-    Sql.execute(postgres, "ANALYZE");
   }
 
   private static void fill(Table table, Connection winnow, Connection postgres, Dice dice)

@@ -17,14 +17,18 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.LiveFiles;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
 /** Holders keep which losers differ from their winners. */
+@Timeout(300)
 class KeptDifferencesTest {
   private static final int ROWS = 70_000;
+  private static final int EXTENT_ROWS = 100_000;
 
   private record Resend(int id, boolean differs) {}
 
@@ -33,7 +37,13 @@ class KeptDifferencesTest {
 
   @BeforeEach
   void loadWinners(@TempDir Path dir) throws IOException, SQLException {
-    cluster = ProcessCluster.start(dir, 3, "exchange.minRows=1000");
+    cluster =
+        ProcessCluster.start(
+            dir,
+            3,
+            "exchange.minRows=1000",
+            "extent.rows=" + EXTENT_ROWS,
+            "extent.idleMillis=3600000");
     execute("CREATE TABLE t (id int PRIMARY KEY, n int, note text)");
     execute(
         "INSERT INTO t SELECT g, nullif(g % 50, 0), 'n' || g FROM generate_series(1, "
@@ -50,10 +60,13 @@ class KeptDifferencesTest {
   @Test
   void findingsOfALogServeItsSegmentOnEveryNodeAndAfterARestart() throws Exception {
     assertAnswers(0);
-    awaitIdleRowsFrozen();
-    Map<Path, FileTime> kept = files("compared");
-    assertThat(kept).hasSize(3);
+    freeze();
+    while (files("compared").size() != 3) {
+      Pause.millis(100);
+    }
     cluster.killAll();
+    Map<Path, FileTime> kept = files("compared");
+    assertThat(kept.keySet()).hasSize(3).allMatch(file -> file.toString().endsWith(".seg"));
     cluster.up("256m", List.of());
     for (int node = 0; node < 3; node++) {
       assertAnswers(node);
@@ -63,7 +76,7 @@ class KeptDifferencesTest {
 
   @Test
   void answersFollowNewResendsAndColumnsWhileANodeIsDownAndAfterItReturns() throws Exception {
-    awaitIdleRowsFrozen();
+    freeze();
     cluster.kill(0);
     assertAnswers(1);
     resend(5, 2);
@@ -81,7 +94,7 @@ class KeptDifferencesTest {
 
   @Test
   void answersStayRightIfFindingsAreDamagedAndCannotBeWritten() throws Exception {
-    awaitIdleRowsFrozen();
+    freeze();
     assertAnswers(0);
     for (Path file : files("compared").keySet()) {
       byte[] bytes = Files.readAllBytes(file);
@@ -142,7 +155,11 @@ class KeptDifferencesTest {
     }
   }
 
-  private void awaitIdleRowsFrozen() throws IOException {
+  /** Fills the one extent with other keys, and waits until each node has only its segment. */
+  private void freeze() throws SQLException {
+    execute(
+        "INSERT INTO t (id) SELECT -g FROM generate_series(1, %d) g"
+            .formatted(EXTENT_ROWS - ROWS - resends.size()));
     while (files("segments").size() < 3
         || files("logs").keySet().stream().anyMatch(this::isFrozen)) {
       Pause.millis(100);
@@ -156,12 +173,11 @@ class KeptDifferencesTest {
   }
 
   /** Those in one folder of every node, with the times when they were written. */
-  private Map<Path, FileTime> files(String name) throws IOException {
+  private Map<Path, FileTime> files(String name) {
     Map<Path, FileTime> times = new TreeMap<>();
     for (int node = 0; node < cluster.nodes(); node++) {
-      Path folder = cluster.folder(node).resolve(name);
-      try (Stream<Path> files = Files.exists(folder) ? Files.list(folder) : Stream.empty()) {
-        files.forEach(file -> times.put(file, FileTime.fromMillis(file.toFile().lastModified())));
+      for (Path file : LiveFiles.finished(cluster.folder(node).resolve(name))) {
+        times.put(file, FileTime.fromMillis(file.toFile().lastModified()));
       }
     }
     return times;

@@ -5,17 +5,15 @@ import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.KeptViews;
+import winnow.lab.cluster.LiveFiles;
 import winnow.lab.cluster.ProcessCluster;
 
 /** What keepers compute from the table, and what they are spared. */
@@ -85,9 +83,7 @@ class KeepersTest {
     return early;
   }
 
-  private static List<Path> files(ProcessCluster cluster) throws IOException {
-    try (Stream<Path> all = Files.list(cluster.folder(0).resolve("groups"))) {
-      return all.toList();
-    }
+  private static List<Path> files(ProcessCluster cluster) {
+    return LiveFiles.finished(cluster.folder(0).resolve("groups"));
   }
 }

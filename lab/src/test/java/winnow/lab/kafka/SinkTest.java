@@ -8,11 +8,9 @@ import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -37,6 +35,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.lab.cluster.LiveFiles;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
@@ -167,18 +166,8 @@ class SinkTest {
           sasl plain, username 'winnow', password '%s', ca_certificate '%s')"""
             .formatted(broker.secured, Broker.PASSWORD, broker.authority));
     assertThat(drain("plain")).hasSize(4);
-    try (Stream<Path> files = Files.walk(cluster.dir())) {
-      assertThat(files.filter(Files::isRegularFile).filter(SinkTest::hasPassword)).isEmpty();
-    }
+    assertThat(LiveFiles.containing(cluster.dir(), Broker.PASSWORD)).isEmpty();
     run("DROP SINK plain");
-  }
-
-  private static boolean hasPassword(Path file) {
-    try {
-      return text(Files.readAllBytes(file)).contains(Broker.PASSWORD);
-    } catch (IOException deletedMeanwhile) {
-      return false;
-    }
   }
 
   @Test

@@ -8,28 +8,18 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.oracle.Oracle.Verdict;
 
 class OracleTest {
   private static final int QUERIES = 600;
-  private static Postgres postgres;
+
+  @RegisterExtension static final SharedPostgres POSTGRES = new SharedPostgres();
 
   @TempDir Path dir;
-
-  @BeforeAll
-  static void startPostgres() throws IOException {
-    postgres = Postgres.start("fsync=off");
-  }
-
-  @AfterAll
-  static void stopPostgres() throws IOException {
-    postgres.close();
-  }
 
   @Test
   void threeNodesThatExchangeRowsAnswerAsPostgresDoes() throws Exception {
@@ -45,7 +35,7 @@ class OracleTest {
   void joinsAnswerAlikeWhenSidesAreOfMiddlingSize() throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, 1, "exchange.minRows=100");
         Connection winnow = cluster.connect(0);
-        Connection reference = postgres.endpoints().connect(0)) {
+        Connection reference = POSTGRES.connectToNewDatabase()) {
       List<String> differences = new ArrayList<>();
       Oracle oracle = new Oracle(winnow, reference, differences::add);
       oracle.load(4);
@@ -59,7 +49,7 @@ class OracleTest {
   private void compare(long seed, int nodes, String... settings) throws IOException, SQLException {
     try (ProcessCluster cluster = ProcessCluster.start(dir, nodes, settings);
         Connection winnow = cluster.connect(0);
-        Connection reference = postgres.endpoints().connect(0)) {
+        Connection reference = POSTGRES.connectToNewDatabase()) {
       List<String> differences = new ArrayList<>();
       Oracle oracle = new Oracle(winnow, reference, differences::add);
       oracle.load(seed);

@@ -2,14 +2,12 @@ package winnow.lab.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,26 +16,17 @@ import winnow.lab.oracle.Oracle.Verdict;
 
 /** Comparisons with PostgreSQL on tables of many batches. */
 class SizableOracleTest {
-  private static Postgres postgres;
+
+  @RegisterExtension static final SharedPostgres POSTGRES = new SharedPostgres();
 
   @TempDir Path dir;
-
-  @BeforeAll
-  static void startPostgres() throws IOException {
-    postgres = Postgres.start("fsync=off");
-  }
-
-  @AfterAll
-  static void stopPostgres() throws IOException {
-    postgres.close();
-  }
 
   @Test
   void totalsTopGroupsAndProjectionsFollowAGrowingTable() throws Exception {
     try (ProcessCluster cluster =
             ProcessCluster.start(dir, 3, "extent.rows=7000", "query.fewGroups=100");
         Connection winnow = cluster.connect(0);
-        Connection reference = postgres.endpoints().connect(0)) {
+        Connection reference = POSTGRES.connectToNewDatabase()) {
       List<String> differences = new ArrayList<>();
       Oracle oracle = new Oracle(winnow, reference, differences::add);
       oracle.compareGrowing(3, 30_000, 80);
@@ -59,7 +48,7 @@ class SizableOracleTest {
                 "exchange.minRows=2000",
                 "exec.spillBytes=" + spillBytes);
         Connection winnow = cluster.connect(0);
-        Connection reference = postgres.endpoints().connect(0)) {
+        Connection reference = POSTGRES.connectToNewDatabase()) {
       List<String> differences = new ArrayList<>();
       Oracle oracle = new Oracle(winnow, reference, differences::add);
       oracle.compareGroupings(nodes, 100_000);
@@ -79,7 +68,7 @@ class SizableOracleTest {
       throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, nodes, "extent.rows=7000", setting);
         Connection winnow = cluster.connect(0);
-        Connection reference = postgres.endpoints().connect(0)) {
+        Connection reference = POSTGRES.connectToNewDatabase()) {
       List<String> differences = new ArrayList<>();
       Oracle oracle = new Oracle(winnow, reference, differences::add);
       oracle.compareWritten(WindowQueries.prepare(winnow, reference, seed, 20_000, 100));

@@ -1,6 +1,5 @@
 package winnow.tools.backup;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
@@ -10,7 +9,6 @@ import static winnow.tools.backup.S3Server.awaitCheckpoint;
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -24,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.Folders;
+import winnow.lab.cluster.LiveFiles;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -123,18 +122,18 @@ class StorageStatementTest {
     assertThat(keyFiles()).hasSize(1);
 
     execute(db, "ALTER CLUSTER RESET STORAGE");
+    List<String> written = server.objects("p/checkpoints/");
+    assertThat(written).isNotEmpty();
     assertThat(rows(db, "SELECT * FROM sys.storage")).isEmpty();
     while (!keyFiles().isEmpty()) {
       Pause.millis(100);
     }
-    for (Path file : Folders.files(dir.resolve("node-0"))) {
-      assertThat(new String(Files.readAllBytes(file), ISO_8859_1).contains(S3Server.SECRET_KEY))
-          .as("%s has the key", file)
-          .isFalse();
-    }
-    List<String> written = server.objects("p/checkpoints/");
-    Pause.millis(1000);
-    assertThat(server.objects("p/checkpoints/")).isNotEmpty().isEqualTo(written);
+    assertThat(LiveFiles.containing(dir.resolve("node-0"), S3Server.SECRET_KEY)).isEmpty();
+    Pause.millis(2000);
+    // Ten intervals have passed. Only the one checkpoint that was under way may have been added.
+    assertThat(server.objects("p/checkpoints/"))
+        .containsAll(written)
+        .hasSizeLessThanOrEqualTo(written.size() + 1);
   }
 
   @Test
