@@ -17,6 +17,7 @@
     <!-- The test JVMs that run side by side. ./check sets them to suit the machine. -->
     <forkCount>1</forkCount>
     <aloneForks>1</aloneForks>
+    <testJvmOptions/>
     <!-- Off: records carry arrays by design; callbacks on futures are the control flow; stored
          enums are written by name; null checks are NullAway's. -->
     <errorprone.flags>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:AddressSelection:OFF -XepOpt:NullAway:AnnotatedPackages=winnow</errorprone.flags>
@@ -100,7 +101,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>-Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${testJvmOptions}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <useManifestOnlyJar>false</useManifestOnlyJar>
           <!-- In this order the longest classes start early, and so end with the rest. -->

@@ -11,6 +11,9 @@ exec > >(tee "target/$step.log") 2>&1
 # Maven finds the server's classes only after a compile phase. Steps that run together must not write them.
 built=(mvn -B -Dmaven.main.skip -Dmaven.resources.skip compile)
 lab=("${built[@]}" surefire:test@default-test -DskipServerTests)
+# A node that counts eight cores warms itself up on them, for up to 40 s of processor time. These
+# JVMs share their cores, so they and their nodes count only a few.
+sharing=(-DforkCount="$WINNOW_TEST_JVMS" "-DtestJvmOptions=-XX:ActiveProcessorCount=$((cores < 6 ? cores : 6))")
 simulations='winnow/sim/**/*Test.java'
 server_cores=()
 lab_cores=()
@@ -48,9 +51,9 @@ case $step in
   server-tests)
     "${server_cores[@]}" "${built[@]}" surefire:test@default-test -pl server -DforkCount="$server_forks" "$@"
     ;;
-  lab-tests) "${lab_cores[@]}" "${lab[@]}" -DforkCount="$WINNOW_TEST_JVMS" "$@" ;;
+  lab-tests) "${lab_cores[@]}" "${lab[@]}" "${sharing[@]}" "$@" ;;
   lab-clusters)
-    "${lab_cores[@]}" "${lab[@]}" -DforkCount="$WINNOW_TEST_JVMS" -Dsurefire.excludes="$simulations,**/*\$*" "$@"
+    "${lab_cores[@]}" "${lab[@]}" "${sharing[@]}" -Dsurefire.excludes="$simulations,**/*\$*" "$@"
     ;;
   simulations)
     "${server_cores[@]}" "${lab[@]}" -DforkCount="$server_forks" -Dsurefire.includes="$simulations" -DtempDir=simulations "$@"

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import winnow.cluster.raft.log.NodePaths;
 
 /** Node processes on loopback, driven only through the documented command line and pid files. */
 public final class ProcessCluster implements AutoCloseable {
@@ -116,6 +117,9 @@ public final class ProcessCluster implements AutoCloseable {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+    // Nodes size themselves for the cores that this JVM counts, which may be a share of them.
+    command.add("-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
+    command.addAll(NodePaths.jvmOptions());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), "winnow.tools.cli.Main"));
     command.addAll(List.of(arguments));
     return command;
@@ -164,22 +168,26 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** The node's process, if it runs. A stale pid file names no process of ours. */
   public Optional<ProcessHandle> process(int node) {
+    return processIn(folder(node));
+  }
+
+  /** The same, by the node's folder. */
+  public static Optional<ProcessHandle> processIn(Path folder) {
     try {
-      String pid = Files.readString(dir.resolve("node-" + node + ".pid")).strip();
-      return ProcessHandle.of(Long.parseLong(pid)).filter(process -> isNode(process, node));
+      String pid = Files.readString(Path.of(folder + ".pid")).strip();
+      return ProcessHandle.of(Long.parseLong(pid)).filter(process -> isNode(process, folder));
     } catch (IOException | NumberFormatException notStarted) {
       return Optional.empty();
     }
   }
 
   /** A dead node's id may have gone to a thread of another node. */
-  private boolean isNode(ProcessHandle process, int node) {
+  private static boolean isNode(ProcessHandle process, Path folder) {
     try {
       // The JDK cuts a long command line short, and takes an unreaped process for a live one.
-      return Files.readString(Path.of("/proc/" + process.pid(), "cmdline"))
-          .contains(folder(node) + "\0");
+      return Files.readString(Path.of("/proc/" + process.pid(), "cmdline")).contains(folder + "\0");
     } catch (IOException noProcFolder) {
-      return process.info().commandLine().orElse("").contains(folder(node) + " ");
+      return process.info().commandLine().orElse("").contains(folder + " ");
     }
   }
 

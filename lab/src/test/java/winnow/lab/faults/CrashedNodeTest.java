@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -21,6 +22,7 @@ import winnow.lab.faults.Episode.Aim;
 /** A process that ends by itself is noticed, even if the fault would have explained its absence. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(120)
+@Tag("alone")
 class CrashedNodeTest {
   @TempDir Path dir;
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -16,6 +17,7 @@ import winnow.lab.cluster.Sql;
 
 @EnabledOnOs(OS.LINUX)
 @Timeout(240)
+@Tag("alone")
 class IdleLeaderTest {
   private static final Duration UNTIL_IDLE = Duration.ofSeconds(8);
   private static final Duration BETWEEN_FAULTS = Duration.ofSeconds(15);

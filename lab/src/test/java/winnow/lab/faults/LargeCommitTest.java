@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,7 @@ import winnow.lab.cluster.ProcessCluster;
 
 /** A statement of 120 MB on three nodes, beside a feed of single rows. */
 @Timeout(180)
+@Tag("alone")
 class LargeCommitTest {
   private static final long ROWS = 3_000_000;
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +82,7 @@ class OrderlyStopTest {
     }
   }
 
+  @Tag("alone")
   @Test
   void aFeedThatMovesOnDuringARestartOfEveryZoneStoresEachRowExactlyOnce() throws Exception {
     try (ProcessCluster cluster = start(6, "--zones=3");

@@ -2,6 +2,7 @@ package winnow.lab.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,9 @@ import winnow.lab.cluster.ProcessCluster;
 @Timeout(180)
 class SlowFailoverTest {
   private static final int NODES = 3;
+  private static final Duration PROMISED = Duration.ofSeconds(15);
 
+  /** Seventeen syncs must follow one another, so the luckiest election is too slow as well. */
   @Test
   void writesGoOnWithinFifteenSecondsThoughEverySyncTakesOne(@TempDir Path dir) throws Exception {
     try (Rig rig = new Rig(dir, NODES, ProcessCluster.freePort(NODES), "256m", List.of());
@@ -30,20 +33,22 @@ class SlowFailoverTest {
       delaySyncs(rig, 1000);
       rig.cluster.kill(leader);
 
-      FutureTask<Boolean> write =
+      // The writer times itself, so that a test that wakes late cannot count a late write.
+      Stopwatch sinceKill = Stopwatch.createStarted();
+      FutureTask<Duration> write =
           new FutureTask<>(
               () -> {
                 client.execute("INSERT INTO t VALUES (2)");
-                return true;
+                return sinceKill.elapsed();
               });
       Thread.ofPlatform().daemon().start(write);
-      Thread.sleep(Duration.ofSeconds(15));
-      boolean written = write.isDone();
-      delaySyncs(rig, 0);
-      write.get();
 
+      Thread.sleep(PROMISED);
+      delaySyncs(rig, 0);
+
+      Duration took = write.get();
       String bug = "a write after the leader's loss";
-      KnownBug.shows(bug, () -> assertThat(written).as(bug).isTrue());
+      KnownBug.shows(bug, () -> assertThat(took).as(bug).isLessThan(PROMISED));
     }
   }
 

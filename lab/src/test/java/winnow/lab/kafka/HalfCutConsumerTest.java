@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ import winnow.lab.faults.HalfCut;
 import winnow.lab.faults.Rig;
 
 @Timeout(300)
+@Tag("alone")
 class HalfCutConsumerTest {
   private static final String SYMPTOM = "the wait for a message";
 

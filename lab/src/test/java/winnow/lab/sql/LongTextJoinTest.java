@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.lab.cluster.ProcessCluster;
+import winnow.node.EmbeddedNode;
 
 /** A join's batches are sized by the texts that its rows meet, and not by the longest one. */
 class LongTextJoinTest {
   private static final int TRIES = 3;
+  private static final int ROWS = 1_000_000;
+
+  /** Copies of the text come to under 100 bytes a row, and batches of single rows to over 5,000. */
+  private static final long MOST_ROW_BYTES = 400;
 
   @ParameterizedTest
   @ValueSource(
@@ -25,28 +30,30 @@ class LongTextJoinTest {
         "SELECT count(*) FROM t LEFT JOIN (SELECT id, array_agg(note) a FROM c GROUP BY id) z ON z.id = t.c WHERE coalesce((t.c * 100 + 7)::text = ANY (a), true)"
       })
   void aLongTextThatNoRowMeetsCostsLittle(String query, @TempDir Path folder) throws Exception {
-    try (ProcessCluster node = ProcessCluster.start(folder, 1);
+    try (EmbeddedNode node = EmbeddedNode.start(folder);
         Connection db = node.connect(0)) {
       execute(db, "CREATE TABLE t (id int PRIMARY KEY, c int)");
-      execute(db, "INSERT INTO t SELECT n, n % 100 FROM generate_series(1, 1000000) n");
+      execute(db, "INSERT INTO t SELECT n, n % 100 FROM generate_series(1, " + ROWS + ") n");
       execute(db, "CREATE TABLE c (id int PRIMARY KEY, note text)");
       execute(db, "INSERT INTO c SELECT n, n + 7 FROM generate_series(0, 99) n");
       execute(db, "SET winnow.cache = off");
-      Duration usual = bestTime(db, query);
+      long usual = leastBytes(db, query);
 
       execute(db, "INSERT INTO c VALUES (-1, repeat('1,', 500000) || 1)");
-      Duration slowed = bestTime(db, query);
-      assertThat(slowed).as("beside a long text").isLessThan(usual.multipliedBy(2));
+      long beside = leastBytes(db, query);
+      assertThat((beside - usual) / ROWS).as("more bytes for each row").isLessThan(MOST_ROW_BYTES);
     }
   }
 
-  private static Duration bestTime(Connection db, String query) throws SQLException {
-    long best = Long.MAX_VALUE;
+  /** Each batch has arrays of its own, so what a query allocates counts its batches. */
+  private static long leastBytes(Connection db, String query) throws SQLException {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long least = Long.MAX_VALUE;
     for (int i = 0; i < TRIES; i++) {
-      long start = System.nanoTime();
+      long before = threads.getTotalThreadAllocatedBytes();
       assertThat(number(db, query)).isEqualTo(10_000);
-      best = Math.min(best, System.nanoTime() - start);
+      least = Math.min(least, threads.getTotalThreadAllocatedBytes() - before);
     }
-    return Duration.ofNanos(best);
+    return least;
   }
 }

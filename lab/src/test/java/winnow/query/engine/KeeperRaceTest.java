@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,7 @@ import winnow.lab.cluster.ProcessCluster;
 
 /** A keeper that stops costs its readers a moment, and no row. */
 @Timeout(180)
+@Tag("alone")
 class KeeperRaceTest {
   private static final int NODES = 5;
   private static final int GROUPS = 400_000;

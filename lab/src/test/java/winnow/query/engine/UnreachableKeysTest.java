@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,7 @@ import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
 @Timeout(120)
+@Tag("alone")
 class UnreachableKeysTest {
   private static final String BY_KEYS =
       IntStream.rangeClosed(1, 100)

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,7 @@ import winnow.lab.cluster.ProcessCluster;
 import winnow.lab.cluster.Sql;
 
 @Timeout(180)
+@Tag("alone")
 class UnreachableRowsTest {
   private static final String SHUFFLE = "SELECT count(*) FROM (SELECT v FROM t GROUP BY v) g";
   private static final String NO_HOLDER = "that hold extent";

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.raft.log.NodePaths;
 
 /** The JVM for one node, sized so that the whole process stays within {@code --memory}. */
 public final class NodeJvm {
@@ -116,6 +117,7 @@ public final class NodeJvm {
             "-Dio.netty.allocator.type=pooled",
             "-Dio.netty.allocator.numDirectArenas=" + Math.clamp(shared / ARENA_MEGABYTES, 2, 8),
             "-Dio.netty.leakDetection.level=disabled"));
+    words.addAll(NodePaths.jvmOptions());
     Arrays.stream(System.getenv().getOrDefault("WINNOW_JAVA_OPTS", "").split("\\s+"))
         .filter(word -> !word.isEmpty())
         .forEach(words::add);

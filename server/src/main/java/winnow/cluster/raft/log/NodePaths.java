@@ -1,6 +1,7 @@
 package winnow.cluster.raft.log;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param memory a folder in the machine's memory, for its {@code RestartNote}
  */
 public record NodePaths(Path data, @Nullable Path secrets, Path memory) {
+  public static final Path SHARED_MEMORY = Path.of("/dev/shm");
+
+  /** Names another folder in its place, for tests that run copies of one node side by side. */
+  public static final String MEMORY_PROPERTY = "winnow.notes";
+
   public NodePaths(Path data, @Nullable Path secrets) {
-    this(data, secrets, Path.of("/dev/shm"));
+    this(data, secrets, Path.of(System.getProperty(MEMORY_PROPERTY, SHARED_MEMORY.toString())));
+  }
+
+  /** What another JVM needs to use the same folder in memory as this one. */
+  public static List<String> jvmOptions() {
+    String memory = System.getProperty(MEMORY_PROPERTY);
+    return memory == null ? List.of() : List.of("-D" + MEMORY_PROPERTY + "=" + memory);
   }
 }
