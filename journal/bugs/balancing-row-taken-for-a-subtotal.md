@@ -1,14 +1,13 @@
-# A row that balances those above it is refused as a subtotal
+# A row that balances those above it was refused as a subtotal
 
-This bug is open.
-
-**Found by** a test that is expected to fail.
+**Found by** a test that was expected to fail.
 
 **How it showed.** A journal without signs began with ten debits and their credit. The load was refused until it was given `--all-rows`.
 
-**Cause.** The exact sum of ten or more varied amounts is [enough to doubt a line](../load-checks-first.md).
+**Cause.** The exact sum of ten or more varied amounts was [enough to doubt a line](../load-checks-first.md).
 
-**Why no fix is possible.** Ten trades and their subtotal, in a report that numbers every line, have the same bytes. One file must load and the other must not.
-A refusal stores nothing and names its remedy, while a stored subtotal counts money twice for good.
+**Fix.** Inside a file, a line must also look unlike the others, or [have a word for totals](../totals-by-a-word.md).
+
+**Cost.** Ten trades and their subtotal, in a report that numbers every line and names no total, have the same bytes, and now load. Journals are common, and such reports are not.
 
 **Test.** `TrailersTest.aRowThatBalancesTheFirstTenLoads`.

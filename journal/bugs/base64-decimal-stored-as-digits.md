@@ -8,7 +8,7 @@
 
 **Fix.** An envelope is read at any depth. A quoted number that could be Base64 is refused if its row has Debezium's marks, or its column has just shown Base64 (`QuotedNumbers`).
 
-**Tests.** `MessageFormatsTest.aNumberInQuotesIsDigits…`, `aColumnThatHasShownBase64…` and `kafkaConnectsSchemaCounts…`.
+**Test.** `MessageFormatsTest.kafkaConnectsSchemaCounts…`. The rule for rows without marks was [later reversed](base64-needs-proof-of-digits.md).
 
 **Not chosen.** Refusing every such value would stop ordinary files at their first `"1500"`.
 

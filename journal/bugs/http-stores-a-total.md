@@ -17,4 +17,6 @@ A million rows of five columns in one request to one node on four cores took 1.2
 It now looks at batches on up to three others, and weighs rows one by one only where a load does. In turn, a warm node took 1.3 to 1.4 s before, 0.74 s after, and 0.6 s in 0.7.0.
 One other thread for the whole search reached only 1.0 s, since the search costs twice as much as the splitting. JSON is as it was.
 
+**Since replaced** by [a word in the key](../totals-by-a-word.md).
+
 **Test.** `SameReadingTest` sends each file both ways.

@@ -4,9 +4,11 @@
 
 **Cause.** A load reads in UTC unless told otherwise. SQL and HTTP read in the role's zone.
 
-**Fix.** Such a load is refused until `--time-zone` is given. `KeyTimes` reads each piece in two offsets, and a key that differs has none of its own. That covers every format and spelling.
+**Fix.** Such a load is refused until `--time-zone` is given. `UnzonedTimes` reads each piece in two offsets, and a time that differs has none of its own. That covers every format and spelling.
 The JDBC driver replaces the zone at login, so the node now shows the role's as `winnow.role_time_zone`. A node of 0.7.0 does not, and through it nothing is refused.
 
-**Not chosen.** Taking the role's zone. A file that was loaded before would then get other keys when it is loaded again. Times outside the key stay in UTC, as the manual says.
+**Not chosen.** Taking the role's zone. A file that was loaded before would then get other keys when it is loaded again.
 
-**Test.** `SameReadingTest.aKeyTimeWithoutAnOffset…`.
+**Later.** Only the key was checked at first, so one text still gave two instants outside it, and a trade could fall on another day. All columns are checked now.
+
+**Test.** `SameReadingTest.aTimeWithoutAnOffset…`.

@@ -6,7 +6,7 @@
 
 **Fix.** So does a date such as `31.01.2026` among the rows from which the mark is told.
 
-**A second fix.** `1.250` beside `980` in one column is refused between any delimiters, also over HTTP (`SeenDecimals`). A program that writes three decimals writes them for all.
+**A second fix.** `1.250` beside `980` in one column is refused between any delimiters, also over HTTP (`PointCheck`). A program that writes three decimals writes them for all.
 
 **The limit.** A column whose numbers all have three decimals has the bytes of an export of `numeric(10,3)`, which must load again. Refusing whatever shows no mark would refuse every short list of prices. docs/guide/files.md states the rule.
 

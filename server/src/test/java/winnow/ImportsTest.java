@@ -97,6 +97,7 @@ class ImportsTest {
           "node",
           "tools.client",
           "tools.backup",
+          "tools.trailer",
           "tools.files",
           "tools.export",
           "tools.load",

@@ -110,7 +110,7 @@ final class ClosingTable {
         }
       }
       default ->
-          Http.postRows(
+          Http.post(
               connection,
               "/tables/" + table + "/rows?header=false",
               Map.of("Content-Type", "text/csv"),

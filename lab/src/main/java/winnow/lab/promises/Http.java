@@ -18,25 +18,7 @@ import winnow.lab.cluster.Sql;
 final class Http {
   private static final Pattern ERROR_CODE = Pattern.compile("\"code\":\"(\\w+)\"");
 
-  private static final String ALL_ROWS = "all_rows=true";
-
   private Http() {}
-
-  /**
-   * Posts rows as a feed does that sends no totals. It says so only when asked, since 0.7.0 does
-   * not know the option.
-   */
-  static void postRows(Connection connection, String path, Map<String, String> headers, byte[] body)
-      throws SQLException {
-    try {
-      post(connection, path, headers, body);
-    } catch (SQLException failure) {
-      if (!String.valueOf(failure.getMessage()).contains(ALL_ROWS)) {
-        throw failure;
-      }
-      post(connection, path + (path.contains("?") ? '&' : '?') + ALL_ROWS, headers, body);
-    }
-  }
 
   /** Posts to the node that {@code connection} leads to, and returns the answer's body. */
   static String post(Connection connection, String path, Map<String, String> headers, byte[] body)

@@ -127,13 +127,13 @@ final class Writer {
         Sql.execute(connection, "COMMIT");
       }
       case HTTP ->
-          Http.postRows(
+          Http.post(
               connection,
               "/tables/" + table + "/rows?header=false",
               Map.of("Content-Type", "text/csv"),
               Formats.csv(write).getBytes(StandardCharsets.UTF_8));
       case HTTP_JSON ->
-          Http.postRows(
+          Http.post(
               connection,
               "/tables/" + table + "/rows",
               Map.of("Content-Type", "application/x-ndjson", "Content-Encoding", "gzip"),

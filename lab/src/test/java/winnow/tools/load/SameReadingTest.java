@@ -26,7 +26,7 @@ import winnow.tools.backup.Commands;
 /** {@code winnow load} and HTTP give a file the same rows, or both refuse it. ~ ends a line. */
 class SameReadingTest {
   private static final String COLUMNS =
-      "id text PRIMARY KEY, note text, amount numeric(18,3), lots numeric(9,0), day date, at timestamp, hash bytea";
+      "id text PRIMARY KEY, note text, amount numeric(18,3), lots numeric(9,0), day date, at timestamp, hash bytea, fee numeric(18,2)";
 
   @TempDir static Path folder;
   private static EmbeddedNode node;
@@ -87,14 +87,22 @@ class SameReadingTest {
       quoteCharacter = '`',
       textBlock =
           """
-          id,note,amount~B1,K1,70.00~B2,K2,130.00~TOTAL,,200.00~ -> row of totals
-          'id','amount'~'B1','4'~'Sum','4'~ -> row of totals
-          id,note,amount~B1,K1,70.00~B2,K2,130.00~ENDE,2,200.00~ -> holds their sum
-          id,note,amount~B1,K1,70.00~B2,K1,130.00~Subtotal K1,,200.00~B3,K2,5.00~B4,K2,6.00~ -> holds their sum
-          id,note,amount~HDR,20260302,~B1,K1,70~B2,K2,13~B3,K2,5~ -> line 2 could be
+          id,note,amount~B1,K1,70.00~B2,K2,130.00~TOTAL,,200.00~ -> total
+          'id','amount'~'B1','4'~'Sum','4'~ -> total
+          id,note,amount~B1,K1,70.00~B2,K2,130.00~ENDE,2,200.00~ -> a word for totals
+          id,note,amount~B1,K1,70.00~Subtotal K1,K1,70.00~B3,K2,5.00~B4,K2,6.00~ -> a word for totals
+          id,note,amount~'Subtotal K1',K1,70.00~B1,K1,70.00~ -> a word for totals
+          amount,id~70,B1~70,K1_TOTAL~5,B2~ -> a word for totals
           id,amount~'B1','4'~'B2','9'~'END','13'~ -> a trailer
           id,amount~B1,70~B2,5~Closing balance,1075~ -> a trailer
-          {'id':'B1','amount':4}~{'id':'B2','amount':9}~{'id':'Total','amount':13} -> their sum
+          {'id':'B1','amount':4}~{'id':'B2','amount':9}~{'id':'Total','amount':13} -> a word for totals
+          {'id':'Opening balance','amount':4} -> a word for totals
+          id,fee~B1,1.250~B2,13.700~ -> thousands separator
+          {'id':'B1','fee':'13.700','amount':1.5} -> thousands separator
+          {'id':'B1','amount':'1.250'}~{'id':'B2','amount':'980'} -> thousands separator
+          {'id':'B1','fee':'2093'}~{'id':'B2','fee':'1500','amount':'7.5'} -> Base64
+          amount,id~70.25,B701~131.50,B702~12.50,B70 -> may have been cut
+          id,note~B1,a~Note,I D~b,B2~ -> header of another file
           id\tamount~B1\t1.250~B2\t980~B3\t13.700~ -> thousands separator
           id,amount~B1,980~B2,'1.250'~ -> thousands separator
           id;amount~B1;1.250~ -> thousands separator
@@ -142,7 +150,7 @@ class SameReadingTest {
       int amount = 1000 + row * 7919 % 1000;
       sum += amount;
       text.append("B%d,K%d,%d.00~".formatted(row, row % 7, amount));
-      text.append(row + 1 == rowsAboveTotal ? "ENDE,," + sum + ".00~" : "");
+      text.append(row + 1 == rowsAboveTotal ? "Subtotal,," + sum + ".00~" : "");
     }
     String table = newTable(COLUMNS);
     String answer = post(table, text.toString(), "");
@@ -171,7 +179,13 @@ class SameReadingTest {
           I D;Amount~B1;70.25~;~B2;12~ -> 82.250
           id,amount~B1,4~B2,9~'Total',13~ -> 26.000
           id,amount~B1,4~B2,9~'END','13'~ -> 26.000
-          {'id':'B1','amount':'1.250'}~{'id':'B2','amount':'980'} -> 981.250
+          {'id':'B1','amount':'1.125'}~{'id':'B2','amount':'980'} -> 981.125
+          {'id':'B1','amount':'2093','lots':'1000'}~{'id':'B2','amount':'7.5'} -> 2100.500
+          {'id':'B1','amount':5,'fee':13.700} -> 5.000
+          id,amount,fee~B1,7.5,13.700~ -> 7.500
+          id,note,amount~B1,10.1.20.5,1.250~B2,2.4.10,13.700~ -> 14.950
+          amount,id~70.25,B9~131.50,B10 -> 201.750
+          id,note,amount~TOTALENERGIES,Total return,5~ -> 5.000
           """)
   void anOrdinaryFileGivesTheSameRows(String text, String sum) throws Exception {
     String loaded = newTable(COLUMNS);
@@ -202,6 +216,30 @@ class SameReadingTest {
   }
 
   @Test
+  void aWordForTotalsIsOrdinaryInAKeyOfSeveralColumns() throws Exception {
+    String columns = "product text, id int, amount numeric(18,2), PRIMARY KEY (product, id)";
+    String text = "product,id,amount~BOND,1,70.25~TOTAL RETURN SWAP,2,31.50~BOND,3,5.00~";
+    String loaded = newTable(columns);
+    String posted = newTable(columns);
+    load(loaded, text);
+    post(posted, text, "");
+    assertThat(rows(posted)).hasSize(3).isEqualTo(rows(loaded));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      textBlock =
+          """
+          note,id,amount~a,B1,980~b,B2,1.250~a,B3,45~b,B4,13.700~ -> thousands separator
+          note,id,amount~a,B1,70.25~a,B2,131.50~b,B3,12 -> may have been cut
+          note,amount,id~a,70.25,B701~a,131.50,B7~b,12.50,B70 -> may have been cut
+          """)
+  void rowsThatAreLeftOutStillCastDoubt(String text, String cause) throws Exception {
+    assertThat(load(newTable(COLUMNS), text, "--where=note=b")).contains(cause, Loader.NONE_STORED);
+  }
+
+  @Test
   void theEndOfALongFileIsWeighedAgainstAllOfIt() throws Exception {
     StringBuilder text = new StringBuilder("id,amount~");
     for (int row = 0; row < 150_000; row++) {
@@ -219,7 +257,7 @@ class SameReadingTest {
   }
 
   @Test
-  void aKeyTimeWithoutAnOffsetNeedsAZoneIfTheRolesIsNotUtc() throws Exception {
+  void aTimeWithoutAnOffsetNeedsAZoneIfTheRolesIsNotUtc() throws Exception {
     String table = newTable("id text, at timestamptz, seen timestamptz, PRIMARY KEY (id, at)");
     String text = "id,at~B1,2026-03-02 13:30Z~B2,2026-03-02 14:30~";
     Sql.execute(sql, "CREATE ROLE winnow IN ROLE admin");
@@ -229,8 +267,9 @@ class SameReadingTest {
         .contains("line 3, column at", "Europe/Berlin", "--time-zone", Loader.NONE_STORED);
     assertThat(load(table, text, "--time-zone=Europe/Berlin")).contains("2 new");
     post(table, text, "");
-    assertThat(load(table, "id,at,seen~B2,2026-03-02 14:30+01,2026-03-02 09:00~"))
-        .contains("1 duplicate");
+    String outsideKey = "id,at,seen~B1,2026-03-02 13:30Z,~B2,2026-03-02 14:30+01,2026-03-02 09:00";
+    assertThat(load(table, outsideKey + "~")).contains("line 3, column seen", Loader.NONE_STORED);
+    assertThat(load(table, outsideKey + "Z~")).contains("2 duplicate");
     assertThat(Sql.rows(sql, "SELECT count(*) FROM " + table)).containsExactly("2");
 
     Sql.execute(sql, "ALTER ROLE winnow SET TimeZone = 'Etc/UTC'");

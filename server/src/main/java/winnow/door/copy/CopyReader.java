@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -50,7 +51,7 @@ public final class CopyReader implements Batches {
   private int end;
   private boolean last;
   private @Nullable FileWatcher watcher;
-  private PointCheck points = new PointCheck(false);
+  private PointCheck points = PointCheck.stated();
 
   /** The buffers that other threads have been given to read, oldest first. */
   private final Deque<byte[]> lent = new ArrayDeque<>();
@@ -134,10 +135,10 @@ public final class CopyReader implements Batches {
         throw target.locate(malformed, lines.line(), null);
       }
       if (cells.rows > 0 || last) {
-        checkPoints(cells);
         if (cells.rows == 0 && watcher != null) {
           watcher.end();
         }
+        checkPoints(cells);
         return cells.rows > 0;
       }
       if (end - start == capacity()) {
@@ -149,11 +150,12 @@ public final class CopyReader implements Batches {
 
   private void checkPoints(Cells cells) {
     for (int column = 0; column < target.width() && !points.isKnown(); column++) {
-      boolean isNumber = target.field(column).type().kind().isNumber();
+      Field field = target.field(column);
+      boolean isNumber = field.type().kind().isNumber();
       for (int row = 0; isNumber && row < cells.rows; row++) {
         long span = cells.columns[column][row];
         if (span != Spans.NULL) {
-          points.weigh(buffer, Spans.from(span), Spans.to(span), cells.lines[row]);
+          points.weigh(column, field, buffer, Spans.from(span), Spans.to(span), cells.lines[row]);
         }
       }
     }
@@ -202,7 +204,7 @@ public final class CopyReader implements Batches {
     while (!scanner.scan(buffer, start, end, last)) {
       fill(1);
     }
-    HeaderLine header = new HeaderLine(target.table(), scanner, buffer);
+    HeaderLine header = new HeaderLine(target.table(), this::columnFor, scanner, buffer);
     List<String> names = new ArrayList<>();
     start = lines.header(buffer, start, names);
     List<String> quoted =
@@ -379,8 +381,5 @@ public final class CopyReader implements Batches {
   public void close() {
     usualBuffer.close();
     longRow.close();
-    if (watcher != null) {
-      watcher.close();
-    }
   }
 }

@@ -2,7 +2,6 @@ package winnow.door.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -33,11 +32,16 @@ public final class CopyWriter implements RowFormat {
   /** Whether values that a loader would doubt are put in quotes too. */
   private final boolean forFile;
 
+  /** Only then can a row have the header's words. */
+  private final boolean allText;
+
   private byte[] headerLine = new byte[0];
+  private long headerLetters;
 
   public CopyWriter(CopyOptions options, List<Field> fields, ZoneId zone) {
     this.options = options;
     names = fields.stream().map(Field::name).toList();
+    allText = fields.stream().allMatch(field -> field.type().kind().isText());
     csv = options.format() == CopyOptions.Format.CSV;
     nullText = options.nullText().getBytes(UTF_8);
     if (options.quoting() == CopyOptions.Quoting.NOWHERE) {
@@ -79,6 +83,7 @@ public final class CopyWriter implements RowFormat {
       int lineStart = out.size();
       writeNames(false, out);
       headerLine = Arrays.copyOfRange(out.array(), lineStart, out.size());
+      headerLetters = letters(headerLine, 0, headerLine.length);
       // Without quotes, a loader would take a space after each delimiter for padding.
       if (forFile && names.stream().skip(1).allMatch(name -> name.startsWith(" "))) {
         out.truncate(lineStart);
@@ -117,21 +122,32 @@ public final class CopyWriter implements RowFormat {
   }
 
   /**
-   * Whether a line could be taken for the header in any order, or between tabs for several rows.
+   * Whether a line could be taken for the header in any order or spelling, or between tabs for
+   * several rows.
    */
   private boolean mayBeMistaken(byte[] bytes, int from, int to) {
     if (Arrays.equals(bytes, from, to, headerLine, 0, headerLine.length)) {
       return true;
     }
-    if (to - from == headerLine.length
-        && Splitter.on((char) options.delimiter())
-            .splitToList(new String(bytes, from, to - from - 1, UTF_8))
-            .containsAll(names)) {
+    if (allText
+        && to - from <= 2 * headerLine.length
+        && letters(bytes, from, to) == headerLetters) {
       return true;
     }
     return options.quoting() == CopyOptions.Quoting.UNSTATED
         && RowScanner.count(bytes, from, to, options.delimiter()) >= 2 * (names.size() - 1)
         && RowScanner.count(bytes, from, to, '\n') + RowScanner.count(bytes, from, to, '\r') > 1;
+  }
+
+  /** A hash of the letters and digits, whatever their order and case. */
+  private static long letters(byte[] line, int from, int to) {
+    long hash = 0;
+    for (int at = from; at < to; at++) {
+      if (line[at] < 0 || Character.isLetterOrDigit(line[at])) {
+        hash += Long.rotateLeft((line[at] | ' ') * 0x9e3779b97f4a7c15L, line[at] | ' ');
+      }
+    }
+    return hash;
   }
 
   private void writeLine(ColumnPrinter[] values, int row, boolean quoted, ByteSink out) {

@@ -7,7 +7,9 @@ public final class DecimalMarks {
   public static final Pattern WITH_POINT = written(",", "\\.");
   public static final Pattern WITH_COMMA = written(".", ",");
   private static final Pattern DATE_WITH_POINTS =
-      Pattern.compile("\\d{1,2}\\.\\d{1,2}\\.\\d{2,4}\\b.*");
+      Pattern.compile(
+          "(?:0?[1-9]|[12]\\d|3[01])\\.(?:0?[1-9]|1[0-2])\\.(?:19|2\\d|99)\\d\\d(?:[ T,].*)?"
+              + "|(?:0[1-9]|[12]\\d|3[01])\\.(?:0[1-9]|1[0-2])\\.\\d\\d(?: \\d\\d?:.*)?");
 
   private DecimalMarks() {}
 
@@ -30,7 +32,7 @@ public final class DecimalMarks {
     return point == WITH_COMMA.matcher(value).matches() ? 0 : point ? '.' : ',';
   }
 
-  /** Whether it is written as 31.01.2026, which mostly goes with decimal commas. */
+  /** Whether it is written as 31.01.2026, which mostly goes with decimal commas. 2.4.10 is not. */
   public static boolean isDateWithPoints(String value) {
     return value.indexOf('.') > 0 && DATE_WITH_POINTS.matcher(value).matches();
   }

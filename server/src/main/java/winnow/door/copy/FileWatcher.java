@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
  * Sees delimited text that is a file, and no COPY, as it is split. Such text may have rows of only
  * delimiters, and a delimiter at the end of every line.
  */
-public interface FileWatcher extends AutoCloseable {
+public interface FileWatcher {
   /** The column that a name in the header means, or else the name. */
   String column(String name);
 
@@ -28,7 +28,4 @@ public interface FileWatcher extends AutoCloseable {
 
   /** Throws if the file is in doubt. */
   void end();
-
-  @Override
-  void close();
 }

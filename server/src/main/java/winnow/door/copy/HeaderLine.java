@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -13,10 +14,15 @@ import winnow.base.row.WinnowException;
 /** Knows the header of a second, joined file, by the stream's own and by the table's columns. */
 final class HeaderLine {
   private final Table table;
+
+  /** As for the names of the first header. */
+  private final UnaryOperator<String> columnFor;
+
   private final Set<ByteBuffer> names;
 
   /** Of the row that was scanned last, and is not yet decoded. */
-  HeaderLine(Table table, RowScanner row, byte[] bytes) {
+  HeaderLine(Table table, UnaryOperator<String> columnFor, RowScanner row, byte[] bytes) {
+    this.columnFor = columnFor;
     this.table = table;
     names = valuesOf(row, bytes);
   }
@@ -42,8 +48,7 @@ final class HeaderLine {
     for (int at = 0; at < row.values(); at++) {
       int quotes = row.isQuoted(at) && row.end(at) - row.start(at) > 1 ? 1 : 0;
       int from = row.start(at) + quotes;
-      String column =
-          CopyReader.columnFor(table, new String(bytes, from, row.end(at) - quotes - from, UTF_8));
+      String column = columnFor.apply(new String(bytes, from, row.end(at) - quotes - from, UTF_8));
       if (table.indexOf(column) < 0 || !columns.add(column)) {
         return false;
       }

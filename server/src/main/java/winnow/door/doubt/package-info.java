@@ -1,5 +1,5 @@
 /**
- * What only a whole file shows to be in doubt: a line of totals, a point that could separate
- * thousands, and a last amount that was cut. {@code winnow load} and HTTP both judge by this code.
+ * The rules by which both {@code winnow load} and HTTP doubt a line: a word for totals in its key,
+ * and a last value that was cut.
  */
 package winnow.door.doubt;

@@ -2,67 +2,69 @@ package winnow.door.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import winnow.base.host.MemoryPool;
 import winnow.base.row.Field;
-import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Bytes;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.DecimalMarks;
 import winnow.door.copy.Doubts;
 import winnow.door.copy.FileWatcher;
+import winnow.door.copy.PointCheck;
 import winnow.door.copy.RowScanner;
 import winnow.door.copy.Target;
-import winnow.door.doubt.Doubt;
-import winnow.door.doubt.SeenDecimals;
-import winnow.door.doubt.SeenValue;
-import winnow.door.doubt.Trailers;
+import winnow.door.doubt.LastValues;
+import winnow.door.doubt.TotalWords;
 import winnow.door.message.ColumnNames;
 
-/** Refuses a body of CSV in which {@code winnow load} would find something to doubt. */
+/**
+ * Refuses a body of CSV that could be read in two ways. It keeps no rows and no sums, so its size
+ * does not grow with the body or the table.
+ */
 final class CsvBody implements FileWatcher {
-  static final String SAY_ALL_ROWS =
-      "Remove it, or its amounts would count twice. If it is a row, say all_rows=true in the URL.";
+  /** A longer text is no date. */
+  private static final int MAX_DATE_BYTES = 40;
 
   /** What the URL has settled. */
-  record Stated(boolean allRows, boolean point, boolean nullText) {}
+  record Stated(boolean allRows, boolean nullText) {}
 
   private final Table table;
   private final ColumnNames names;
   private final CopyOptions options;
   private final Stated stated;
-  private final MemoryPool memory;
-  private @Nullable WatchedRows<Findings> watched;
-  private final BitSet bare = new BitSet();
-  private List<Field> fields = List.of();
-  private Trailers trailers = new Trailers(0, List.of());
-  private SeenDecimals decimals = new SeenDecimals(List.of());
+  private final PointCheck points;
+  private final LastValues lastValues = new LastValues();
+  private @Nullable Target target;
   private HeaderForm header = HeaderForm.NONE;
+
+  /** The place of the value in which a word for totals is refused, or -1. */
+  private int keyCell = -1;
 
   /** Whether every value has quotes, which then say nothing about it. */
   private boolean allQuoted;
 
+  private boolean hasBareKey;
+
+  /** For the first line that only its quotes tell from a total. */
+  private @Nullable WinnowException ofQuotedTotal;
+
   private boolean widerThanHeader;
   private boolean hasRowNames = true;
-  private boolean commaLikely;
   private long rows;
   private long unendedLine;
   private @Nullable WinnowException refusal;
 
-  CsvBody(Table table, CopyOptions options, Stated stated, MemoryPool memory) {
-    this.memory = memory;
+  CsvBody(Table table, CopyOptions options, Stated stated, PointCheck points) {
     this.table = table;
     this.names = new ColumnNames(table);
     this.options = options;
     this.stated = stated;
+    this.points = points;
   }
 
   @Override
@@ -73,52 +75,103 @@ final class CsvBody implements FileWatcher {
 
   @Override
   public void begin(Target target, HeaderForm header) {
+    this.target = target;
     this.header = header;
-    List<String> quotedNames = header.quotedNames();
-    List<Integer> places = IntStream.range(0, target.width()).boxed().toList();
-    fields = places.stream().map(target::field).toList();
-    trailers = new Trailers(fields.size(), places.stream().filter(target::isKey).toList());
-    decimals = new SeenDecimals(fields);
-    int[] needed = places.stream().mapToInt(this::neededBytes).toArray();
-    watched = new WatchedRows<>(needed, memory, Findings::new, this::take);
+    int key = stated.allRows ? -1 : TotalWords.column(table);
+    for (int cell = 0; cell < target.width(); cell++) {
+      keyCell = target.position(cell) == key ? cell : keyCell;
+    }
     allQuoted =
-        fields.size() > 1
-            && quotedNames.size() >= fields.size()
-            && Doubts.someNeedNoQuotes(quotedNames, (char) options.delimiter());
-  }
-
-  private int neededBytes(int cell) {
-    boolean isCheckedWhole = fields.get(cell).type().kind() == Kind.BYTEA;
-    return isCheckedWhole ? Integer.MAX_VALUE : SeenValue.MAX_COPIED_BYTES;
+        target.width() > 1
+            && header.quotedNames().size() >= target.width()
+            && Doubts.someNeedNoQuotes(header.quotedNames(), (char) options.delimiter());
   }
 
   @Override
   public void row(long line, RowScanner row, byte[] bytes, IntPredicate isNull) {
-    Objects.requireNonNull(watched).add(line, row, bytes, isNull);
+    Target columns = Objects.requireNonNull(target);
+    int last = columns.width() - 1;
+    for (int cell = 0; cell <= last && refusal == null; cell++) {
+      if (!isNull.test(cell)) {
+        checkValue(line, columns.field(cell), row, bytes, cell);
+      }
+    }
+    if (keyCell >= 0 && refusal == null) {
+      checkKey(line, row, bytes, isNull);
+    }
+    boolean more = row.values() > columns.width();
+    widerThanHeader = more && !header.endsWithDelimiter();
+    hasRowNames =
+        hasRowNames
+            && widerThanHeader
+            && row.isQuoted(0)
+            && Doubts.isRowNumber(text(row, bytes, 0).strip());
+    lastValues.add(bytes, row.start(last), isNull.test(last) ? row.start(last) : row.end(last));
+    unendedLine = row.end() == row.next() && !more && !row.isQuoted(last) ? line : 0;
+    rows++;
   }
 
-  private void take(Findings later, int rowsAfter) {
-    bare.or(later.bare);
-    decimals.addAll(later.decimals);
-    commaLikely |= later.commaLikely;
-    hasRowNames &= later.hasRowNames;
-    refusal = refusal == null ? later.refusal : refusal;
-    WatchedRows.Row last = later.rows.getLast();
-    unendedLine = last.endsBare() ? last.line() : 0;
-    widerThanHeader = isWiderThanHeader(last);
-    rows += later.rows.size();
-    if (!stated.allRows && refusal == null) {
-      trailers.add(later.survey, rowsAfter);
+  private static String text(RowScanner row, byte[] bytes, int cell) {
+    return new String(bytes, row.start(cell), row.end(cell) - row.start(cell), UTF_8);
+  }
+
+  private void checkValue(long line, Field field, RowScanner row, byte[] bytes, int cell) {
+    int from = row.start(cell);
+    int to = row.end(cell);
+    try {
+      if (!stated.nullText && Doubts.isNullMark(bytes, from, to) && !row.isQuoted(cell)) {
+        throw new WinnowException(
+            SqlState.BAD_FILE,
+            "\\N could be NULL or text",
+            "Say null=\\N in the URL, or null= if it is text.");
+      }
+      switch (field.type().kind()) {
+        case NUMERIC -> {
+          if (Bytes.indexOf(bytes, from, to, (byte) 'E') < to) {
+            Doubts.refuseIfShortened(text(row, bytes, cell).strip());
+          }
+        }
+        case BYTEA -> Doubts.requireClearBytes(text(row, bytes, cell));
+        case TEXT, VARCHAR, CHAR -> {
+          if (!points.isKnown()
+              && to - from <= MAX_DATE_BYTES
+              && Bytes.indexOf(bytes, from, to, (byte) '.') < to
+              && DecimalMarks.isDateWithPoints(text(row, bytes, cell).strip())) {
+            points.doubtPoint();
+          }
+        }
+        default -> {}
+      }
+    } catch (WinnowException doubt) {
+      refusal =
+          new WinnowException(
+              SqlState.BAD_FILE,
+              "line " + line + ", column " + field.name() + ": " + doubt.getMessage(),
+              doubt.hint());
     }
   }
 
-  private boolean isWiderThanHeader(WatchedRows.Row row) {
-    return row.hasMoreValues() && !header.endsWithDelimiter();
+  /** An export marks a row that has such a key by quotes which other rows lack. */
+  private void checkKey(long line, RowScanner row, byte[] bytes, IntPredicate isNull) {
+    boolean quoted = row.isQuoted(keyCell) && !allQuoted;
+    hasBareKey |= !quoted;
+    if (!TotalWords.areIn(bytes, row.start(keyCell), row.end(keyCell))) {
+      return;
+    }
+    boolean marked =
+        quoted
+            && (Doubts.namesTotals(text(row, bytes, keyCell))
+                || IntStream.range(0, Objects.requireNonNull(target).width())
+                    .allMatch(cell -> isNull.test(cell) || row.isQuoted(cell)));
+    if (!marked) {
+      refusal = TotalWords.refusal(line, bytes, row.start(keyCell), row.end(keyCell));
+    } else if (ofQuotedTotal == null) {
+      ofQuotedTotal = TotalWords.refusal(line, bytes, row.start(keyCell), row.end(keyCell));
+    }
   }
 
   @Override
   public void end() {
-    Objects.requireNonNull(watched).deliverAll();
     if (refusal != null) {
       throw refusal;
     }
@@ -132,137 +185,23 @@ final class CsvBody implements FileWatcher {
           "extra data after last expected column: the only row has an empty value too many",
           "A value that holds the delimiter needs quotes. Otherwise remove the last delimiter.");
     }
-    if (rows == 1 && !allQuoted) {
-      // A lone row has no others to differ from.
-      bare.set(0, fields.size());
+    // A lone row has no others to differ from.
+    if (ofQuotedTotal != null && !hasBareKey && rows > 1) {
+      throw ofQuotedTotal;
     }
-    for (Doubt doubt : trailers.endFile(false)) {
-      if (!doubt.isMarkedAsRow(bare)) {
-        throw doubt.refusal("line", SAY_ALL_ROWS);
-      }
-    }
-    if (!stated.point) {
-      decimals.requireClearPoint(
-          commaLikely,
-          "If it is the mark, say decimal_mark=. in the URL. Otherwise use winnow load.");
-    }
-    decimals.requireWhole(
-        unendedLine, fields.size() - 1, "If that line is whole, give it a line end.");
-  }
-
-  @Override
-  public void close() {
-    if (watched != null) {
-      watched.close();
+    if (unendedLine > 0) {
+      requireWholeEnd(Objects.requireNonNull(target));
     }
   }
 
-  /** What some consecutive rows show by themselves. Any thread may make it. */
-  private final class Findings {
-    final List<WatchedRows.Row> rows;
-    final BitSet bare = new BitSet();
-    final SeenDecimals decimals = new SeenDecimals(fields);
-    final Trailers.Survey survey;
-    boolean hasRowNames = true;
-    boolean commaLikely;
-    @Nullable WinnowException refusal;
-
-    Findings(List<WatchedRows.Row> rows) {
-      this.rows = rows;
-      long[] lines = rows.stream().mapToLong(WatchedRows.Row::line).toArray();
-      survey = new Trailers.Survey(fields.size(), lines, this::addOneByOne);
-      rows.forEach(this::look);
+  private void requireWholeEnd(Target columns) {
+    String remedy = "If that line is whole, give it a line end.";
+    Field last = columns.field(columns.width() - 1);
+    if (columns.isKey(columns.width() - 1) && lastValues.isPlainlyCutKey()) {
+      throw lastValues.cutKey(unendedLine, last, remedy);
     }
-
-    private void addOneByOne(Trailers all) {
-      for (WatchedRows.Row row : rows) {
-        BitSet quoted = new BitSet(0);
-        for (int cell = 0; cell < fields.size(); cell++) {
-          quoted.set(cell, isInTellingQuotes(row, cell));
-        }
-        all.add(row.line(), valuesOf(row), quoted);
-      }
-    }
-
-    private SeenValue[] valuesOf(WatchedRows.Row row) {
-      SeenValue[] values = new SeenValue[fields.size()];
-      for (int cell = 0; cell < values.length; cell++) {
-        int from = row.start(cell);
-        int to = Math.min(row.end(cell), from + SeenValue.MAX_COPIED_BYTES);
-        values[cell] = row.isNull(cell) ? SeenValue.EMPTY : SeenValue.of(row.bytes(), from, to);
-      }
-      return values;
-    }
-
-    private boolean isInTellingQuotes(WatchedRows.Row row, int cell) {
-      return !row.isNull(cell) && row.isQuoted(cell) && !allQuoted;
-    }
-
-    private void look(WatchedRows.Row row) {
-      SeenValue[] values = valuesOf(row);
-      for (int cell = 0; cell < values.length; cell++) {
-        if (!row.isNull(cell)) {
-          bare.set(cell, bare.get(cell) || !isInTellingQuotes(row, cell));
-          checkValue(row, cell, values[cell]);
-        }
-      }
-      hasRowNames &=
-          isWiderThanHeader(row) && row.isQuoted(0) && Doubts.isRowNumber(values[0].text());
-      decimals.add(values, row.line());
-      if (!stated.allRows) {
-        refuseTotals(row, values);
-        survey.add(values);
-      }
-    }
-
-    private void checkValue(WatchedRows.Row row, int cell, SeenValue value) {
-      Field field = fields.get(cell);
-      byte[] bytes = row.bytes();
-      int from = row.start(cell);
-      int to = row.end(cell);
-      try {
-        if (!stated.nullText && !row.isQuoted(cell) && Doubts.isNullMark(bytes, from, to)) {
-          throw new WinnowException(
-              SqlState.BAD_FILE,
-              "\\N could be NULL or text",
-              "Say null=\\N in the URL, or null= if it is text.");
-        }
-        switch (field.type().kind()) {
-          case NUMERIC -> {
-            if (!value.isNumber()) {
-              Doubts.refuseIfShortened(value.text());
-            }
-          }
-          case BYTEA -> Doubts.requireClearBytes(new String(bytes, from, to - from, UTF_8));
-          case TEXT, VARCHAR, CHAR ->
-              commaLikely |=
-                  value.isPunctuatedDigits() && DecimalMarks.isDateWithPoints(value.text());
-          default -> {}
-        }
-      } catch (WinnowException doubt) {
-        refuse(
-            "line " + row.line() + ", column " + field.name() + ": " + doubt.getMessage(),
-            doubt.hint());
-      }
-    }
-
-    private void refuseTotals(WatchedRows.Row row, SeenValue[] values) {
-      int first = 0;
-      while (first < values.length - 1 && values[first].isEmpty()) {
-        first++;
-      }
-      if (values[first].namesTotals()
-          && !isInTellingQuotes(row, first)
-          && Doubts.isBesideAmounts(
-              Arrays.stream(values).map(SeenValue::text).toArray(String[]::new),
-              first,
-              row.isQuoted(0) && !IntStream.range(0, values.length).allMatch(row::isQuoted))) {
-        refuse("line " + row.line() + " looks like a row of totals", SAY_ALL_ROWS);
-      }
-    }
-
-    private void refuse(String cause, @Nullable String remedy) {
-      refusal = refusal == null ? new WinnowException(SqlState.BAD_FILE, cause, remedy) : refusal;
+    if (last.type().kind().isNumber()) {
+      lastValues.requireWholeNumber(unendedLine, last, '.', remedy);
     }
   }
 }

@@ -33,7 +33,7 @@ record Url(String route, Map<String, List<String>> parameters) {
           "escape",
           "force_null",
           "force_not_null",
-          Upload.ALL_ROWS);
+          BodyRows.ALL_ROWS);
 
   /** In a list whose plus signs are zero bytes: one after a value, or alone before it. */
   private static final Pattern PLUS_AT_AN_EDGE =

@@ -47,7 +47,7 @@ final class MessageRows {
     mapping = subscription.mapping();
     csv = subscription.format().csvOptions();
     scanner = new RowScanner(csv);
-    points = mapping.pointCheck(csv);
+    points = mapping.pointCheck(PointCheck.Beside.NOTHING, csv.delimiter() == ';');
     plainCsv = subscription.format().isCsv() && mapping.isByName() && mapping.epoch() == null;
   }
 

@@ -9,6 +9,7 @@ import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Field;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Type;
@@ -23,6 +24,7 @@ import winnow.door.copy.OpenRows;
 import winnow.door.copy.PointCheck;
 import winnow.door.copy.SourceStream;
 import winnow.door.copy.Target;
+import winnow.door.doubt.TotalWords;
 import winnow.door.message.FieldValues.Held;
 
 /** Turns the fields of messages, or of a request's body, into checked rows. */
@@ -41,7 +43,10 @@ public final class FieldRows implements Batches {
   private @Nullable PaidStream body;
   private long[] lines = new long[16];
   private long leftOut;
-  private PointCheck points = new PointCheck(false);
+  private PointCheck points = PointCheck.stated();
+
+  /** The slot in which a word for totals is refused, or -1. */
+  private int totalsSlot = -1;
 
   /** The source's slots are the positions of the table's columns. */
   public FieldRows(FieldReader source, FieldNode root, Target target, ZoneId zone) {
@@ -49,6 +54,7 @@ public final class FieldRows implements Batches {
     this.target = root.mapping.applyTo(target);
     epoch = root.mapping.epoch();
     values = new FieldValues(root);
+    values.quotedNumbers().forgetDoubts();
     kinds = target.table().types().stream().map(Type::kind).toArray(Kind[]::new);
     keyChecks = new KeyCheck[kinds.length];
     Arrays.setAll(keyChecks, this.target::keyCheck);
@@ -64,11 +70,16 @@ public final class FieldRows implements Batches {
     PaidStream body = new PaidStream(stream, memory.statements().claim(UNCOUNTED_BYTES));
     FieldRows rows = new FieldRows(JsonFields.of(body, root, false), root, target, zone);
     rows.body = body;
-    return rows;
+    return rows.checking(mapping.pointCheck(PointCheck.Beside.TRIMMED, false));
   }
 
   public FieldRows checking(PointCheck points) {
     this.points = points;
+    return this;
+  }
+
+  public FieldRows refusingTotals() {
+    totalsSlot = TotalWords.column(target.table());
     return this;
   }
 
@@ -88,12 +99,21 @@ public final class FieldRows implements Batches {
       }
     }
     if (open.rows == 0) {
+      requireDigits();
       points.requireKnown(target);
       return null;
     }
     Batch rows = open.batch();
     target.check(rows, 0, row -> lines[row]);
     return rows;
+  }
+
+  private void requireDigits() {
+    QuotedNumbers.Doubted number = values.quotedNumbers().doubt().orElse(null);
+    if (number != null) {
+      throw target.locate(
+          QuotedNumbers.refusal(), number.line(), number.column() + ": \"" + number.value() + '"');
+    }
   }
 
   private boolean read() {
@@ -132,6 +152,12 @@ public final class FieldRows implements Batches {
           source.line(),
           values.unknown());
     }
+    if (totalsSlot >= 0 && values.held(totalsSlot).isFreeText()) {
+      int from = values.from(totalsSlot);
+      if (TotalWords.areIn(values.bytes(), from, values.to(totalsSlot))) {
+        throw TotalWords.refusal(source.line(), values.bytes(), from, values.to(totalsSlot));
+      }
+    }
     long bytes = target.overheadBytes();
     for (int slot = 0; slot < values.width(); slot++) {
       if (!values.held(slot).isNull()) {
@@ -150,9 +176,11 @@ public final class FieldRows implements Batches {
   private void addValue(int slot, ColumnBuilder column) {
     try {
       KeyCheck key = keyChecks[slot];
-      if (kinds[slot].isNumber()) {
-        values.weighQuotes(slot, key != null);
-        points.weigh(values.bytes(), values.from(slot), values.to(slot), source.line());
+      if (kinds[slot].isNumber() && values.held(slot).isFreeText()) {
+        Field field = target.table().fields().get(slot);
+        values.weighQuotes(slot, field, source.line());
+        points.weigh(
+            slot, field, values.bytes(), values.from(slot), values.to(slot), source.line());
       }
       if (key != null) {
         requireKey(slot, key);

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -60,6 +61,11 @@ public final class FieldValues {
 
     public boolean isNull() {
       return this == NOTHING || this == NULL;
+    }
+
+    /** Whether its format does not say how a number is written in it. */
+    boolean isFreeText() {
+      return this == TEXT || this == BARE || this == STRING;
     }
 
     public boolean isNumber() {
@@ -491,20 +497,20 @@ public final class FieldValues {
     return count != null && ValueText.infinity(Debezium.extremeTime(count), text);
   }
 
-  /**
-   * For a column of numbers: throws if a value in quotes may be Base64. Base64 that looks like a
-   * number is always negative, which is no likely key.
-   */
-  public void weighQuotes(int slot, boolean inKey) {
+  /** For a column of numbers: throws if a value in quotes may be Base64, or notes the doubt. */
+  public void weighQuotes(int slot, Field column, long line) {
     if (held[slot] != Held.STRING || decimalStrings) {
       return;
     }
     if (isDebeziums && QuotedNumbers.mayBeBase64(bytes(), from(slot), to(slot))) {
       throw QuotedNumbers.refusal();
     }
-    if (!inKey) {
-      root.quotedNumbers.require(slot, bytes(), from(slot), to(slot));
-    }
+    root.quotedNumbers.weigh(slot, column, bytes(), from(slot), to(slot), line);
+  }
+
+  /** What all rows so far have shown. */
+  public QuotedNumbers quotedNumbers() {
+    return root.quotedNumbers;
   }
 
   private void restateFix(int slot, Kind column, @Nullable Epoch epoch) {

@@ -15,7 +15,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.door.copy.CopyOptions;
 import winnow.door.copy.PointCheck;
 import winnow.door.copy.Target;
 
@@ -179,8 +178,8 @@ public record Mapping(
     return fields().isEmpty();
   }
 
-  public PointCheck pointCheck(CopyOptions csv) {
-    return new PointCheck(!pointIsStated && csv.delimiter() == ';');
+  public PointCheck pointCheck(PointCheck.Beside beside, boolean commaLikely) {
+    return pointIsStated ? PointCheck.stated() : new PointCheck(beside, commaLikely, round);
   }
 
   /** The target with this mapping's rules for values and keys. */

@@ -40,8 +40,8 @@ abstract class ChangedRecords implements Records {
   }
 
   @Override
-  public @Nullable Place openEnd() {
-    return source.openEnd();
+  public void requireWholeEnd(char decimalMark) {
+    source.requireWholeEnd(decimalMark);
   }
 
   @Override

@@ -20,6 +20,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.ByteSink;
 import winnow.door.copy.Doubts;
+import winnow.door.doubt.LastValues;
 import winnow.door.message.ColumnNames;
 import winnow.rows.segment.Rows;
 import winnow.tools.client.Problems;
@@ -56,7 +57,11 @@ final class CsvRecords implements Records {
   private final boolean headerFitsBytes;
 
   private final ByteSink scratch = new ByteSink(0);
+  private final LastValues lastValues = new LastValues();
   private @Nullable PlainLines plain;
+
+  /** Whether the last line so far was a row. */
+  private boolean endsInRow;
 
   CsvRecords(TextFile file, FileOptions reading, @Nullable Table table) throws IOException {
     this.file = file;
@@ -103,7 +108,9 @@ final class CsvRecords implements Records {
             ? named
             : fitToRows(header, filled.stream().filter(line -> line.line() > headerLine).toList());
     this.otherHeaders =
-        header == null || reading.allRows ? null : new OtherHeaders(header, reading.leavesOut());
+        header == null || reading.allRows
+            ? null
+            : new OtherHeaders(header, table, reading.leavesOut());
     this.width = header != null ? names.size() : model == null ? 0 : model.cells().length;
     this.keyCells =
         table == null
@@ -203,12 +210,22 @@ final class CsvRecords implements Records {
   }
 
   @Override
-  public @Nullable Place openEnd() {
-    if (table == null || width == 0 || reading.skipFooter != null || !rows.endsOpenly()) {
-      return null;
+  public void requireWholeEnd(char decimalMark) {
+    if (table == null || reading.skipFooter != null || !endsInRow || !rows.endsOpenly()) {
+      return;
     }
-    return new Place(
-        rows.line(), header == null ? width - 1 : Headers.column(table, names.getLast()));
+    int column = header == null ? width - 1 : Headers.column(table, names.getLast());
+    if (column < 0 || column >= table.fields().size()) {
+      return;
+    }
+    String remedy = "If that line is whole, give it a line end, or say --skip-footer 0.";
+    Field field = table.fields().get(column);
+    if (table.key().contains(column) && lastValues.mayBeCutKey()) {
+      throw lastValues.cutKey(rows.line(), field, remedy);
+    }
+    if (field.type().kind().isNumber()) {
+      lastValues.requireWholeNumber(rows.line(), field, decimalMark, remedy);
+    }
   }
 
   @Override
@@ -219,8 +236,12 @@ final class CsvRecords implements Records {
       if (allQuoted && width > 1) {
         Arrays.fill(line.given(), null);
       }
-      if (isRow(line)) {
+      endsInRow = isRow(line);
+      if (endsInRow) {
         refuseTotals(line, quoted[0] != null && Arrays.asList(quoted).contains(null));
+        byte[] last =
+            Objects.requireNonNullElse(line.cells()[line.cells().length - 1], "").getBytes(UTF_8);
+        lastValues.add(last, 0, last.length);
         return unpadded(checked(line), quoted);
       }
     }
@@ -229,11 +250,12 @@ final class CsvRecords implements Records {
 
   @Override
   public @Nullable Rows next(RowEncoder encoder) throws IOException {
-    if (spaced || !ahead.isEmpty()) {
+    if (spaced || !ahead.isEmpty() || (otherHeaders != null && otherHeaders.awaitsLine())) {
       return next();
     }
     if (plain == null) {
-      plain = new PlainLines(rows, encoder, width, names);
+      plain =
+          new PlainLines(rows, encoder, width, otherHeaders == null ? names : otherHeaders.names());
     }
     scratch.truncate(0);
     long firstLine = 0;
@@ -244,6 +266,9 @@ final class CsvRecords implements Records {
           ahead.add(rows.toLine());
           break;
         }
+        int from = rows.start(width - 1);
+        lastValues.add(rows.bytes(), from, rows.isNull(width - 1) ? from : rows.end(width - 1));
+        endsInRow = true;
         firstLine = count++ == 0 ? rows.line() : firstLine;
       }
     } catch (WinnowException malformed) {
@@ -266,10 +291,11 @@ final class CsvRecords implements Records {
     if (header == null) {
       return true;
     }
-    if (!Arrays.equals(line.cells(), header.cells())) {
-      if (otherHeaders != null) {
-        otherHeaders.refuse(line);
-      }
+    if (otherHeaders != null) {
+      otherHeaders.refuse(line);
+    }
+    boolean same = Arrays.equals(line.cells(), header.cells());
+    if (!same && (otherHeaders == null || width == 1 || !otherHeaders.isRepeat(line))) {
       return true;
     }
     if (headerFitsBytes && reading.allRows) {

@@ -24,6 +24,7 @@ import winnow.tools.client.Problems;
 final class Dates {
   private static final Pattern YEAR_LAST =
       Pattern.compile("(\\d{1,2})([-/.])(\\d{1,2})\\2(\\d{2,4})\\b(.*)");
+  private static final Pattern LONE_DIGIT = Pattern.compile("(?<=[- ])\\d(?!\\d)");
   private static final String CLOCK = "\\d\\d:\\d\\d:\\d\\d";
 
   /** Forms with one reading that SQL does not take, and how SQL writes them. */
@@ -128,6 +129,23 @@ final class Dates {
       }
     }
     return true;
+  }
+
+  /** A date such as 1.2.2026, with any time, in ISO's order if the user has said which it has. */
+  static String inStatedOrder(String value, FileOptions reading) {
+    Matcher date = YEAR_LAST.matcher(value);
+    if (reading.dateOrder == null || !date.matches()) {
+      return value;
+    }
+    if (date.group(4).length() < 4) {
+      // 13.01.26 is a date, which clean will refuse. 1.2.26 may be a version.
+      int year = date.start(4);
+      boolean padded = year == "13.01.".length() && date.group(4).length() == 2;
+      return padded
+          ? inStatedOrder(value.substring(0, year) + "20" + value.substring(year), reading)
+          : value;
+    }
+    return LONE_DIGIT.matcher(yearFirst(date, reading)).replaceAll("0$0");
   }
 
   private static String yearFirst(Matcher date, FileOptions reading) {

@@ -28,6 +28,7 @@ import winnow.door.message.FixFields;
 import winnow.door.message.FoundFields;
 import winnow.door.message.JsonFields;
 import winnow.door.message.Mapping;
+import winnow.door.message.QuotedNumbers;
 import winnow.rows.segment.Rows;
 import winnow.tools.client.Problems;
 import winnow.tools.client.Schema;
@@ -126,6 +127,7 @@ final class FieldRecords implements Records {
   private boolean advanceToAny(boolean withSkipped) throws IOException {
     if (!unseen && !rows.advance(withSkipped)) {
       found.requireInSomeRow();
+      requireDigits();
       return false;
     }
     unseen = false;
@@ -134,6 +136,15 @@ final class FieldRecords implements Records {
       return true;
     } catch (WinnowException failure) {
       throw Problems.at("line " + rows.line(), failure);
+    }
+  }
+
+  private void requireDigits() {
+    QuotedNumbers.Doubted number = rows.values().quotedNumbers().doubt().orElse(null);
+    if (number != null) {
+      throw Problems.at(
+          "line %d, column %s: \"%s\"".formatted(number.line(), number.column(), number.value()),
+          QuotedNumbers.refusal());
     }
   }
 
@@ -200,7 +211,7 @@ final class FieldRecords implements Records {
 
   private void weighQuotes(int slot) {
     if (table != null && rows.values().held(slot) == Held.STRING && kind(slot).isNumber()) {
-      rows.values().weighQuotes(slot, table.key().contains(slot));
+      rows.values().weighQuotes(slot, table.fields().get(slot), rows.line());
     }
   }
 

@@ -13,6 +13,7 @@ import winnow.base.row.WinnowException;
 import winnow.door.copy.DecimalMarks;
 import winnow.door.copy.Doubts;
 import winnow.door.copy.KeyCheck;
+import winnow.door.copy.PointCheck;
 import winnow.tools.client.Problems;
 
 /**
@@ -47,6 +48,14 @@ public final class Numbers {
     this.round = reading.round;
     this.commaLikely = known.commaLikely || file.hintsAtDecimalComma();
     this.mark = reading.decimalMark == null ? known.mark : reading.decimalMark;
+  }
+
+  /** For the file's numbers, should its mark come to be {@linkplain #assumed assumed}. */
+  public static PointCheck pointCheck(FileOptions reading, Records file) {
+    return new PointCheck(
+        file.isDelimited() ? PointCheck.Beside.ANY : PointCheck.Beside.TRIMMED,
+        false,
+        reading.round);
   }
 
   /** Notes the mark if this number has only one reading. */
@@ -92,8 +101,10 @@ public final class Numbers {
     if (!type.kind().isFloat() && (given == null || !given.kind().isFloat())) {
       Doubts.refuseIfShortened(value);
     }
-    if (!isNumber(given) && scale == 0 && decimals == 3) {
-      // In a column of whole numbers, 1.000 is as likely a thousand.
+    if (!isNumber(given)
+        && decimals == 3
+        && PointCheck.isUnfit(type, round, value.charAt(value.length() - 1))) {
+      // In a column of fewer decimals, 1.000 is as likely a thousand.
       learn(value);
       if ((mark == 0 || assumed != null) && WITH_COMMA.matcher(value).matches()) {
         throw twoReadings(value);

@@ -3,16 +3,30 @@ package winnow.tools.files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import winnow.door.doubt.Doubt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
+import winnow.base.row.Table;
+import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
+import winnow.door.copy.Doubts;
+import winnow.door.message.ColumnNames;
 import winnow.tools.client.Problems;
 import winnow.tools.files.Records.Line;
+import winnow.tools.trailer.Doubt;
 
-/** Finds the header of a joined file whose columns are not those of the first. */
+/** Finds the header of a joined file. Its names are matched as those of the first header are. */
 final class OtherHeaders {
   private final List<String> header;
-  private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** The header's names, and then those of the table's other columns. */
+  private final List<String> known;
+
+  private final ColumnNames names;
+
+  /** For each of the header's places, what {@link #names} finds for it. */
+  private final int[] first;
 
   /**
    * Whether the load leaves out rows or columns, so that no error in a value need show the line.
@@ -21,39 +35,97 @@ final class OtherHeaders {
 
   private final long quotedNames;
 
-  OtherHeaders(Line first, boolean partial) {
+  /** The line before, if it has names of columns, in the quotes that an export gives a row. */
+  private @Nullable Line marked;
+
+  OtherHeaders(Line first, @Nullable Table table, boolean partial) {
     this.partial = partial;
     quotedNames = quoted(first);
-    header = Headers.names(first).stream().map(String::strip).toList();
-    header.stream().filter(name -> name.chars().anyMatch(Character::isLetter)).forEach(names::add);
+    header = Headers.names(first);
+    List<String> own = header.stream().filter(name -> !name.isBlank()).distinct().toList();
+    ColumnNames inHeader = namesOf(own);
+    Stream<String> others = table == null ? Stream.of() : table.fields().stream().map(Field::name);
+    known = Stream.concat(own.stream(), others.filter(name -> inHeader.find(name) < 0)).toList();
+    names = namesOf(known);
+    this.first = columns(first);
+  }
+
+  private static ColumnNames namesOf(List<String> names) {
+    List<Field> fields = names.stream().map(name -> new Field(name, Type.TEXT, false)).toList();
+    return new ColumnNames(new Table(0, "", fields, List.of()));
+  }
+
+  /** A header's values are among these, in some spelling. */
+  List<String> names() {
+    return known;
+  }
+
+  /** A number such as -2024 or 20.24 is no spelling of the name 2024. */
+  private int column(@Nullable String name) {
+    return name == null || name.chars().noneMatch(Character::isLetter) ? -1 : names.find(name);
+  }
+
+  private int[] columns(Line line) {
+    return Arrays.stream(line.cells()).mapToInt(this::column).toArray();
+  }
+
+  /** Whether a line has the header's names in their places, in whatever spelling. */
+  boolean isRepeat(Line line) {
+    List<String> values = Headers.names(line);
+    return values.size() == header.size()
+        && IntStream.range(0, values.size())
+            .allMatch(
+                cell ->
+                    values.get(cell).equals(header.get(cell))
+                        || (first[cell] >= 0 && column(values.get(cell)) == first[cell]));
+  }
+
+  /** Whether the next line must be seen, whatever it begins with. */
+  boolean awaitsLine() {
+    return marked != null;
   }
 
   /**
-   * Throws if a line has the header's names in another order, or in a partial load half of them.
+   * Takes the lines in order. Throws if one has only names of columns, or in a partial load half of
+   * the header's, and is no {@linkplain #isRepeat repeat}.
    */
   void refuse(Line line) {
-    Set<String> found = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    boolean same = true;
-    for (int cell = 0; cell < Math.min(line.cells().length, header.size()); cell++) {
-      String value = line.cells()[cell];
-      String name = value == null ? "" : value.strip();
-      same &= name.equalsIgnoreCase(header.get(cell));
-      if (names.contains(name)) {
-        found.add(name);
-      }
+    Line before = marked;
+    boolean repeat = isRepeat(line);
+    boolean hasNames = repeat || looksLikeHeader(line);
+    marked = hasNames && quoted(line) > quotedNames && header.size() > 1 ? line : null;
+    if (before != null && !hasNames && isQuotedByHabit(line)) {
+      throw refusal(before);
     }
-    boolean alike =
-        partial
-            ? 2 * found.size() >= names.size()
-            : found.size() == names.size() && Headers.names(line).containsAll(header);
-    if (!same && found.size() > 1 && alike && (partial || quoted(line) <= quotedNames)) {
-      throw Problems.of(
-          "line "
-              + line.line()
-              + " looks like a header with other columns than the first: "
-              + Doubt.shown(String.join(",", Headers.names(line))),
-          "Load the files that were joined one by one. If it is a row, say --all-rows.");
+    if (hasNames && !repeat && (partial || marked == null)) {
+      throw refusal(line);
     }
+  }
+
+  /** Whether all its values are in quotes, and one of them for no reason. */
+  private static boolean isQuotedByHabit(Line line) {
+    return quoted(line) == line.cells().length
+        && Headers.names(line).stream()
+            .anyMatch(value -> value.matches("\\p{Alnum}+") && !Doubts.namesTotals(value));
+  }
+
+  private boolean looksLikeHeader(Line line) {
+    @Nullable String[] cells = line.cells();
+    if (!partial && column(cells[0]) < 0 && cells[0] != null && !header.contains(cells[0])) {
+      return false;
+    }
+    long found = Arrays.stream(columns(line)).filter(column -> column >= 0).distinct().count();
+    long named = Arrays.stream(first).filter(column -> column >= 0).count();
+    return found > 1 && (partial ? 2 * found : found) >= named;
+  }
+
+  private static WinnowException refusal(Line line) {
+    return Problems.of(
+        "line "
+            + line.line()
+            + " looks like a header of another file: "
+            + Doubt.shown(String.join(",", Headers.names(line))),
+        "Load the files that were joined one by one. If it is a row, say --all-rows.");
   }
 
   private static long quoted(Line line) {

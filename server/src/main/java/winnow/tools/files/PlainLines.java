@@ -2,6 +2,7 @@ package winnow.tools.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.List;
 import winnow.base.value.ByteSink;
 import winnow.door.copy.Doubts;
@@ -15,7 +16,9 @@ final class PlainLines {
   private final RowEncoder encoder;
   private final PlainCells cells;
   private final int width;
-  private final byte[][] names;
+
+  /** The {@link #outline} of each name, in order. */
+  private final int[] names;
 
   /**
    * Rows have {@code width} values. One that starts with any of the {@code names} may be a header
@@ -30,7 +33,9 @@ final class PlainLines {
         names.stream()
             .filter(name -> !name.isEmpty())
             .map(name -> name.getBytes(UTF_8))
-            .toArray(byte[][]::new);
+            .mapToInt(name -> outline(name, 0, name.length))
+            .sorted()
+            .toArray();
   }
 
   /** Returns false, having written nothing, to decline the current row. */
@@ -47,16 +52,23 @@ final class PlainLines {
     while (first < width && row.isNull(first)) {
       first++;
     }
-    return first == width || isDoubtful(first) || startsWithName();
+    return first == width || isDoubtful(first) || isName(first);
   }
 
-  private boolean startsWithName() {
-    for (byte[] name : names) {
-      if (row.is(0, name)) {
-        return true;
+  private boolean isName(int cell) {
+    return Arrays.binarySearch(names, outline(row.bytes(), row.start(cell), row.end(cell))) >= 0;
+  }
+
+  /** A hash that all spellings of a name share, since it is of only ASCII's letters and digits. */
+  private static int outline(byte[] text, int from, int to) {
+    int hash = 0;
+    for (int at = from; at < to; at++) {
+      int lower = text[at] | ' ';
+      if ((lower >= 'a' && lower <= 'z') || (text[at] >= '0' && text[at] <= '9')) {
+        hash = 31 * hash + lower;
       }
     }
-    return false;
+    return hash;
   }
 
   private boolean isDoubtful(int cell) {

@@ -20,10 +20,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import winnow.base.value.ByteSink;
-import winnow.door.doubt.Doubt;
-import winnow.door.doubt.Trailers;
+import winnow.door.doubt.TotalWords;
 import winnow.tools.client.ReadAhead;
 import winnow.tools.files.Records.Line;
+import winnow.tools.trailer.Doubt;
+import winnow.tools.trailer.Trailers;
 
 /**
  * How delimited text says that a line which looks like a trailer is a row: all its values are in
@@ -64,22 +65,27 @@ public final class QuotedRows {
     }
     for (Doubt doubt : doubts) {
       Line line = doubted.get(doubt.line());
-      Doubt written = line == null ? doubt : asWritten(doubt, line);
-      if (!written.isMarkedAsRow(bare)) {
+      Doubt written =
+          line == null ? doubt : new Doubt(doubt.line(), doubt.reason(), Headers.names(line));
+      // Other formats have quotes or types around every text.
+      boolean hasMarks = records.isDelimited() || !doubt.reason().equals(TotalWords.REASON);
+      if (line == null
+          || !hasMarks
+          || doubts.size() >= Trailers.MAX_DOUBTS
+          || !written.isMarkedAsRow(quoted(line), bare)) {
         throw written.refusal(
-            "line",
             Footer.SAY
                 + " Remove such a line elsewhere. If it is a row, say --skip-footer 0 for the last line, or --all-rows.");
       }
     }
   }
 
-  private static Doubt asWritten(Doubt doubt, Line line) {
+  private static BitSet quoted(Line line) {
     BitSet quoted = new BitSet();
     IntStream.range(0, line.cells().length)
         .filter(cell -> line.given()[cell] != null)
         .forEach(quoted::set);
-    return new Doubt(doubt.line(), doubt.reason(), Headers.names(line), quoted);
+    return quoted;
   }
 
   private static Set<Long> lines(List<Doubt> doubts) {
@@ -103,7 +109,7 @@ public final class QuotedRows {
       return List.of();
     }
     int[] places = IntStream.range(0, block.width()).toArray();
-    Trailers trailers = new Trailers(places.length, List.of());
+    Trailers trailers = new Trailers(places.length);
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
     Queue<Surveying> begun = new ArrayDeque<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {

@@ -34,9 +34,6 @@ public interface Records extends Closeable {
    */
   record WholeRow(Line line, boolean kept, List<SkippedFields.Value> skipped) {}
 
-  /** A place in a file: a line, and a column of the table. */
-  record Place(long line, int column) {}
-
   /** The columns' names as the file spells them; none if the file goes by position. */
   List<String> names();
 
@@ -59,10 +56,8 @@ public interface Records extends Closeable {
     return false;
   }
 
-  /** After the last row: the value in which the file ends, if nothing shows that it is whole. */
-  default @Nullable Place openEnd() {
-    return null;
-  }
+  /** After the last row: throws if the file may have been cut inside its last value. */
+  default void requireWholeEnd(char decimalMark) {}
 
   /** What the mapping wants of the rows, if they go through one. */
   default @Nullable FieldNode root() {

@@ -113,7 +113,9 @@ final class RowEncoder {
               cell,
               field,
               key ? new KeyCheck(field.type(), reading.keysAreNumbers) : null,
-              Spellings.of(key, guessed.contains(field.name()))));
+              key && reading.keysAreNumbers
+                  ? Spellings.ANY
+                  : Spellings.of(key, guessed.contains(field.name()))));
     } else if (!reading.skipsUnknownFields()) {
       if (!name.isBlank()) {
         throw Problems.of(

@@ -25,7 +25,8 @@ import winnow.tools.files.Records.Line;
  */
 public record TableProposal(Table table, Set<String> guessed) {
   private static final String DATE = "\\d{4}-\\d\\d-\\d\\d";
-  private static final String TIMESTAMP = DATE + "[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?";
+  private static final String TIMESTAMP = DATE + "[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?( [AP]M)?";
+  private static final String OFFSET = "(Z| ?[-+]\\d\\d(:?\\d\\d)?)";
 
   /** An identifier with a leading zero is text. */
   static final String WHOLE = "(0|-?[1-9]\\d{0,17})";
@@ -35,7 +36,7 @@ public record TableProposal(Table table, Set<String> guessed) {
   private static final int SPARE_DIGITS = 3;
 
   public static TableProposal of(
-      String name, Records records, List<Line> rows, List<String> keyNames) {
+      String name, Records records, List<Line> rows, FileOptions reading) {
     List<String> names = records.names();
     int width = names.isEmpty() && !rows.isEmpty() ? rows.getFirst().cells().length : names.size();
     if (width == 0) {
@@ -48,19 +49,13 @@ public record TableProposal(Table table, Set<String> guessed) {
             name,
             labels.stream().map(label -> new Field(label, Type.TEXT, false)).toList(),
             List.of());
-    List<Integer> keyCells = keyNames.stream().map(each -> Headers.column(named, each)).toList();
+    List<Integer> keyCells = reading.key.stream().map(each -> Headers.column(named, each)).toList();
     Set<String> guessed = new HashSet<>();
     List<Field> fields = new ArrayList<>();
     for (int column : IntStream.range(0, width).filter(i -> !labels.get(i).isEmpty()).toArray()) {
-      List<String> values =
-          rows.stream().map(row -> row.cells()[column]).filter(Objects::nonNull).toList();
       Type declared = records.type(column);
       Type type =
-          declared != null
-              ? declared
-              : keyCells.contains(column)
-                  ? keyType(values)
-                  : type(values.stream().map(String::strip).filter(v -> !v.isEmpty()).toList());
+          declared != null ? declared : guess(rows, column, keyCells.contains(column), reading);
       if (declared == null) {
         guessed.add(labels.get(column));
       }
@@ -71,9 +66,52 @@ public record TableProposal(Table table, Set<String> guessed) {
           "--key names a column that the file lacks",
           "Its columns are " + Schema.names(fields) + ".");
     }
+    if (reading.epoch != null
+        && !reading.key.isEmpty()
+        && fields.stream()
+            .anyMatch(field -> guessed.contains(field.name()) && field.type().kind().isNumber())) {
+      throw Problems.of(
+          "--epoch does not say which of the numbers are times, so --key cannot make the table",
+          "Make it first. A load without --key prints one that fits, with numbers for the times.");
+    }
     Table keyless = new Table(0, name, fields, List.of());
     List<Integer> key = keyCells.stream().map(labels::get).map(keyless::indexOf).toList();
     return new TableProposal(new Table(0, name, fields, key), guessed);
+  }
+
+  private static Type guess(List<Line> rows, int column, boolean key, FileOptions reading) {
+    List<String> values =
+        rows.stream()
+            .filter(row -> row.cells()[column] != null)
+            .map(row -> asStated(row, column, key, reading))
+            .filter(value -> key || !value.isEmpty())
+            .toList();
+    if (reading.statedZone != null
+        && !values.isEmpty()
+        && all(values, TIMESTAMP + OFFSET + "?")
+        && !(key && values.stream().anyMatch(Times::hasNanoseconds))) {
+      return Type.TIMESTAMPTZ;
+    }
+    return key ? keyType(values) : type(values);
+  }
+
+  /** A value in SQL's spelling, if an option says how it is written. A key's number stays. */
+  private static String asStated(Line row, int column, boolean key, FileOptions reading) {
+    String cell = Objects.requireNonNull(row.cells()[column]);
+    String value = key ? cell : cell.strip();
+    if (Numbers.isNumber(row.given()[column])) {
+      return value;
+    }
+    String time = Dates.inStatedOrder(value, reading);
+    if (!time.equals(value)) {
+      return time;
+    }
+    if (key) {
+      return reading.keysAreNumbers ? value.replaceFirst("^(?:\\+|(-))?0*(?=\\d+$)", "$1") : value;
+    }
+    Character mark = reading.decimalMark;
+    boolean mayBePhone = mark != null && value.startsWith("+") && value.indexOf(mark) < 0;
+    return mark == null || mayBePhone ? value : Numbers.plain(value, mark);
   }
 
   /** For a file without a header. */
@@ -127,7 +165,7 @@ public record TableProposal(Table table, Set<String> guessed) {
       return Type.DATE;
     } else if (all(values, TIMESTAMP)) {
       return Type.TIMESTAMP;
-    } else if (all(values, TIMESTAMP + "(Z|[-+]\\d\\d(:?\\d\\d)?)")) {
+    } else if (all(values, TIMESTAMP + OFFSET)) {
       return Type.TIMESTAMPTZ;
     }
     return all(values, "(?i)true|false") ? Type.BOOL : Type.TEXT;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -27,10 +28,8 @@ import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
+import winnow.door.copy.PointCheck;
 import winnow.door.copy.Target;
-import winnow.door.doubt.Doubt;
-import winnow.door.doubt.SeenDecimals;
-import winnow.door.doubt.Trailers;
 import winnow.door.message.FieldNode;
 import winnow.tools.client.Problems;
 import winnow.tools.client.Progress;
@@ -45,6 +44,9 @@ import winnow.tools.files.Partition;
 import winnow.tools.files.Piece;
 import winnow.tools.files.QuotedRows;
 import winnow.tools.files.Records;
+import winnow.tools.trailer.Doubt;
+import winnow.tools.trailer.SeenValue;
+import winnow.tools.trailer.Trailers;
 
 /** Reads a load's files through before any row is sent, since a wrong row wins its key for good. */
 public final class LoadCheck {
@@ -56,7 +58,7 @@ public final class LoadCheck {
   private record Checking(int rows, CompletableFuture<Checked> result) {}
 
   /** The survey is null if the file can have no trailer. */
-  private record Checked(Trailers.@Nullable Survey survey, SeenDecimals decimals) {}
+  private record Checked(Trailers.@Nullable Survey survey, PointCheck points) {}
 
   private final Table table;
   private final FileOptions reading;
@@ -69,7 +71,7 @@ public final class LoadCheck {
   private final ClientMemory memory = ClientMemory.of(MEMORY_BYTES);
   private final Set<Integer> columnsInFiles = new HashSet<>();
   private ClosedPeriod closed = ClosedPeriod.NONE;
-  private @Nullable KeyTimes keyTimes;
+  private @Nullable UnzonedTimes unzonedTimes;
   private @Nullable Path withCommas;
 
   /** A number that was read with a point which nothing in its file shows, and that file. */
@@ -85,7 +87,7 @@ public final class LoadCheck {
     this.reading = reading;
     this.guessed = guessed;
     this.progress = progress;
-    this.trailers = new Trailers(table.fields().size(), table.key());
+    this.trailers = new Trailers(table);
     this.wholeFiles = new WholeFiles(table, reading);
     this.summary = new Summary(table);
   }
@@ -95,18 +97,20 @@ public final class LoadCheck {
   }
 
   /** For a role whose zone is not that of the load. */
-  void requireOffsetsInKeys(String roleZone) {
-    keyTimes = new KeyTimes(table, roleZone);
+  void requireOffsets(String roleZone) {
+    unzonedTimes = new UnzonedTimes(table, roleZone);
   }
 
   /** Throws unless the file has one reading, and the table would take all of its rows. */
   public void read(Input input, @Nullable PieceSpool spool) throws IOException, SQLException {
     List<Doubt> doubts = new ArrayList<>();
+    PointCheck ofAllRows = null;
     if (reading.leavesOut()) {
       progress.show("checking " + input.name(), 0, rows);
       WholeFiles.Findings whole = wholeFiles.read(input);
       decimalMarks.put(input, whole.decimalMark());
       doubts.addAll(whole.doubts());
+      ofAllRows = whole.points();
     }
     try (Records records = input.open(reading, table)) {
       FieldNode root = records.root();
@@ -128,12 +132,12 @@ public final class LoadCheck {
       refuseUnusedFolders(
           input, names.stream().filter(name -> !records.unusedNames().contains(name)).toList());
       PieceSpool.KeptFile kept = spool == null ? null : spool.begin(input, file.fields());
-      SeenDecimals decimals =
+      PointCheck points =
           checkPieces(
               file,
               target,
               places,
-              !records.hasOnlyRows(),
+              records,
               piece -> {
                 if (kept != null) {
                   kept.add(piece);
@@ -154,18 +158,10 @@ public final class LoadCheck {
           QuotedRows.require(doubts, again);
         }
       }
-      requireClearAmounts(records, file.numbers(), decimals);
-    }
-  }
-
-  private static void requireClearAmounts(Records records, Numbers numbers, SeenDecimals decimals) {
-    if (records.isDelimited() && numbers.assumed() != null) {
-      decimals.requireClearPoint(false, Numbers.SAY_WHICH);
-    }
-    Records.Place end = records.openEnd();
-    if (end != null) {
-      decimals.requireWhole(
-          end.line(), end.column(), "If that line is whole, say --skip-footer 0.");
+      if (file.numbers().assumed() != null) {
+        Objects.requireNonNullElse(ofAllRows, points).requireKnown(Numbers.SAY_WHICH);
+      }
+      records.requireWholeEnd(file.numbers().hasComma() ? ',' : '.');
     }
   }
 
@@ -192,12 +188,13 @@ public final class LoadCheck {
   }
 
   /** Checks on several threads, and takes the results, or the first error, in the file's order. */
-  private SeenDecimals checkPieces(
-      FileRows file, Target target, int[] places, boolean mayHaveTrailers, Consumer<Piece> alsoTo)
+  private PointCheck checkPieces(
+      FileRows file, Target target, int[] places, Records records, Consumer<Piece> alsoTo)
       throws IOException, SQLException {
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_THREADS);
     Deque<Checking> begun = new ArrayDeque<>();
-    SeenDecimals decimals = new SeenDecimals(table.fields());
+    PointCheck points = Numbers.pointCheck(reading, records);
+    boolean mayHaveTrailers = !records.hasOnlyRows();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       file.forEachPiece(
           PIECE_BYTES,
@@ -205,36 +202,50 @@ public final class LoadCheck {
             Supplier<Checked> check =
                 () -> {
                   parse(piece, target);
-                  if (keyTimes != null) {
+                  if (unzonedTimes != null) {
                     Target open = target.refusing(ClosedPeriod.NONE);
-                    keyTimes.requireOffsets(piece, zone -> reader(piece, open, zone));
+                    unzonedTimes.requireOffsets(piece, zone -> reader(piece, open, zone));
                   }
-                  SeenDecimals own = new SeenDecimals(table.fields());
+                  PointCheck own = Numbers.pointCheck(reading, records);
                   return new Checked(
                       mayHaveTrailers
-                          ? trailers.survey(piece.text(), piece.lines(), places, own::add)
+                          ? trailers.survey(
+                              piece.text(),
+                              piece.lines(),
+                              places,
+                              (row, line) -> weigh(row, line, own))
                           : null,
                       own);
                 };
             begun.add(
                 new Checking(piece.lines().length, CompletableFuture.supplyAsync(check, pool)));
             alsoTo.accept(piece);
-            takeResults(begun, 2 * threads, decimals);
+            takeResults(begun, 2 * threads, points);
           });
     } finally {
-      takeResults(begun, 0, decimals);
+      takeResults(begun, 0, points);
     }
-    return decimals;
+    return points;
   }
 
-  private void takeResults(Deque<Checking> begun, int leave, SeenDecimals decimals) {
+  private void weigh(SeenValue[] row, long line, PointCheck points) {
+    for (int column = 0; column < row.length && !points.isKnown(); column++) {
+      Field field = table.fields().get(column);
+      if (field.type().kind().isNumber()) {
+        SeenValue value = row[column];
+        points.weigh(column, field, value.bytes(), value.from(), value.to(), line);
+      }
+    }
+  }
+
+  private void takeResults(Deque<Checking> begun, int leave, PointCheck points) {
     while (begun.size() > leave) {
       Checking oldest = begun.removeFirst();
       try {
         Checked checked = WinnowException.await(oldest.result);
         if (checked.survey != null) {
           trailers.add(checked.survey, begun.stream().mapToInt(Checking::rows).sum());
-          decimals.addAll(checked.decimals);
+          points.addAll(checked.points);
         }
       } catch (WinnowException first) {
         begun.clear();

@@ -82,7 +82,7 @@ public final class Loader {
     check.refuse(closedPeriod(planned));
     String roleZone = reading.statedZone == null ? roleZone() : "UTC";
     if (!Objects.requireNonNull(Times.zone(roleZone)).normalized().equals(ZoneOffset.UTC)) {
-      check.requireOffsetsInKeys(roleZone);
+      check.requireOffsets(roleZone);
     }
     forEach(inputs, input -> check.read(input, spool));
     forEach(inputs, Input::requireUnchanged);
@@ -163,7 +163,7 @@ public final class Loader {
   private TableProposal propose(String name, Input input) {
     try (Records records = input.open(reading, null)) {
       TableProposal proposal =
-          TableProposal.of(name, records, FileRows.first(records::next), reading.key);
+          TableProposal.of(name, records, FileRows.first(records::next), reading);
       Table proposed = proposal.table();
       if (proposed.key().isEmpty()) {
         throw new WinnowException(

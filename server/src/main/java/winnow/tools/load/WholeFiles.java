@@ -12,9 +12,7 @@ import java.util.List;
 import java.util.Map;
 import winnow.base.row.Table;
 import winnow.door.copy.DecimalMarks;
-import winnow.door.doubt.Doubt;
-import winnow.door.doubt.SeenValue;
-import winnow.door.doubt.Trailers;
+import winnow.door.copy.PointCheck;
 import winnow.door.message.SkippedFields;
 import winnow.tools.files.FileOptions;
 import winnow.tools.files.Headers;
@@ -23,6 +21,9 @@ import winnow.tools.files.Numbers;
 import winnow.tools.files.Records;
 import winnow.tools.files.Records.Line;
 import winnow.tools.files.Records.WholeRow;
+import winnow.tools.trailer.Doubt;
+import winnow.tools.trailer.SeenValue;
+import winnow.tools.trailer.Trailers;
 
 /**
  * Reads the files of a load that leaves out rows or fields, with all of those. A file's decimal
@@ -36,7 +37,7 @@ final class WholeFiles {
   private static final int MAX_WAITING_CHARS = 1 << 20;
 
   /** What one file has shown. */
-  record Findings(Numbers.Known decimalMark, List<Doubt> doubts) {}
+  record Findings(Numbers.Known decimalMark, List<Doubt> doubts, PointCheck points) {}
 
   /** A value, with the place of its column: in the table, or after the table's. */
   private record Value(int column, String text, boolean isNumber) {}
@@ -51,13 +52,14 @@ final class WholeFiles {
   WholeFiles(Table table, FileOptions reading) {
     this.table = table;
     this.reading = reading;
-    trailers = new Trailers(table.fields().size(), table.key());
+    trailers = new Trailers(table);
   }
 
   Findings read(Input input) throws IOException {
     try (Records records = input.open(reading, table)) {
+      PointCheck points = Numbers.pointCheck(reading, records);
       if (records.hasOnlyRows()) {
-        return new Findings(Numbers.Known.NOTHING, List.of());
+        return new Findings(Numbers.Known.NOTHING, List.of(), points);
       }
       int[] columns = columnsOfCells(input, records);
       Marks marks = new Marks(records.hintsAtDecimalComma());
@@ -67,6 +69,11 @@ final class WholeFiles {
         Row row = new Row(whole.line().line(), whole.kept(), values(whole, columns));
         for (Value value : row.values) {
           marks.add(value, row.kept);
+          if (!points.isKnown() && !isSkipped(value) && mayHaveMark(value)) {
+            byte[] text = value.text.getBytes(UTF_8);
+            points.weigh(
+                value.column, table.fields().get(value.column), text, 0, text.length, row.line);
+          }
           chars += value.text.length();
         }
         waiting.add(row);
@@ -75,7 +82,7 @@ final class WholeFiles {
         }
       }
       sum(waiting, marks);
-      return new Findings(marks.known(), trailers.endFile(reading.lastIsRow()));
+      return new Findings(marks.known(), trailers.endFile(reading.lastIsRow()), points);
     }
   }
 

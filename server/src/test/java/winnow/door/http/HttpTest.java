@@ -120,7 +120,7 @@ class HttpTest {
 
     assertThat(post(url + "&decimal_mark=.", doubtful, TYPE, "text/csv")).startsWith("200");
     assertThat(post(url, doubtful + "4;1.5", TYPE, "text/csv")).startsWith("200");
-    assertThat(post(ROWS, "k,n\n1,250.000\n", TYPE, "text/csv")).startsWith("200");
+    assertThat(post(ROWS, "k,n\n1,250.000\n", TYPE, "text/csv")).contains("thousands separator");
   }
 
   @Test
@@ -214,12 +214,7 @@ class HttpTest {
           .contains("header of another file", "line 3");
     }
     assertThat(node.rows()).isEmpty();
-    assertThat(
-            post(
-                "/tables/deals/rows?all_rows=true",
-                first + "T2,seller,buyer\nid,id,id\n",
-                TYPE,
-                "text/csv"))
+    assertThat(post("/tables/deals/rows", first + "T2,seller,buyer\nid,id,id\n", TYPE, "text/csv"))
         .startsWith("200");
   }
 

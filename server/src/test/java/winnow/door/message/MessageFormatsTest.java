@@ -2,7 +2,6 @@ package winnow.door.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
@@ -209,7 +208,7 @@ class MessageFormatsTest {
           map:* = payload.after | {"schema":null,"payload":{"after":{"trade_id":1,"amount":"1e10"},"op":"c"}} | error: in Base64
           unknown_fields:skip | {"trade_id":1,"amount":"2093","__deleted":"false"} | error: in Base64
           unknown_fields:skip | {"trade_id":1,"amount":"2093","__db":"x"} | error: in Base64
-          unknown_fields:skip | {"trade_id":1,"amount":"2093","__typename":"Trade"} | 1,2093.00
+          unknown_fields:skip | {"trade_id":1,"amount":"2093","__typename":"Trade"} {"trade_id":2,"amount":"5"} | 1,2093.00/2,5.00
           map:* = data.after | {"iodebeziumop":"c","data":{"after":{"trade_id":1,"amount":"2093"}}} | error: in Base64
           map:* = after;decimal_strings:true | {"after":{"trade_id":1,"amount":"2093"},"op":"c"} | 1,2093.00
           map:* = after | {"after":{"trade_id":1234,"amount":"2.50","note":"2093"},"op":"c"} | 1234,2.50,,2093
@@ -285,30 +284,20 @@ class MessageFormatsTest {
       delimiter = '|',
       textBlock =
           """
-          2093 | 1,2093.00
+          2093 | error: say decimal_strings true
           AMPQ 2093 | error: say decimal_strings true
           2093 1500 2500 AMPQ | error: AMPQ
           2093 12.5 | 1,2093.00/1,12.50
           100 2093 | 1,100.00/1,2093.00
-          1000 1500 2500 | 1,1000.00/1,1500.00/1,2500.00
+          1000 1500 2500 | error: amount: "1000"
+          1000 1500 250 | 1,1000.00/1,1500.00/1,250.00
           """)
-  void aNumberInQuotesIsDigitsUnlessItsColumnShowsBase64(String amounts, String expected) {
+  void aNumberThatCouldBeBase64IsDigitsOnlyIfItsColumnShowsDigits(String amounts, String expected) {
     byte[][] messages =
         Stream.of(amounts.split(" "))
             .map(amount -> ("{\"trade_id\":1,\"amount\":\"" + amount + "\"}").getBytes(UTF_8))
             .toArray(byte[][]::new);
     expect(read("", "", messages), expected);
-  }
-
-  @Test
-  void aColumnThatHasShownBase64IsDoubtedUntilItShowsDigits() {
-    QuotedNumbers numbers = new QuotedNumbers();
-    byte[] text = "AMPQ209312.5".getBytes(UTF_8);
-    assertThatThrownBy(() -> numbers.require(1, text, 0, 4)).hasMessageContaining("Base64");
-    assertThatThrownBy(() -> numbers.require(1, text, 4, 8)).hasMessageContaining("Base64");
-    numbers.require(2, text, 4, 8);
-    numbers.require(1, text, 8, 12);
-    numbers.require(1, text, 4, 8);
   }
 
   @ParameterizedTest

@@ -8,7 +8,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import winnow.door.doubt.Doubt;
+import winnow.tools.trailer.Doubt;
 
 class ExportBlocksTest {
   /** Ordinary rows, a few of other looks, and here and there the total so far. */

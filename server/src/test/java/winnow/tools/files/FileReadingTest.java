@@ -12,7 +12,6 @@ import static winnow.tools.files.SmallFiles.table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -176,6 +175,15 @@ class FileReadingTest {
         form(NOTES, "{\"k\": 1, \"K\": 2}", "", ".*\"k\" and \"K\".*"),
         form(NOTES, "[[1, \"a\", 1],\n[2]]", "", "line 2 has a JSON array of 1 values.*"),
         form(TEXTS, "{\"k\": \"\\udc00\"}", "", "line 1, column k: .*surrogate.*"),
+        form(TEXTS, "k,v\na,b\n K ,V:", "", "line 3 could be the header again.*"),
+        form(
+            TEXTS,
+            "k,v\n" + "a,b\n".repeat(20_000) + "(V),K\nb,a",
+            "",
+            "line 20002 looks like a header.*"),
+        form(TEXTS, "k, v\na, b\nv, k\nb, a", "", "line 3 looks like a header.*"),
+        form(TEXTS, "k,v\na,b\n\"v\",\"k\"\n\"b\",\"a\"", "", "line 3 looks like a header.*"),
+        form(TEXTS, "k,v\na,b\n\"k\",\"v\"\n\"c\",\"d\"", "", "line 3 looks like a header.*"),
         form(TEXTS, "k,v\na,b\nk,v", "", "line 3 could be the header again.*"),
         form(
             table(Type.numeric(9, 1)), "k\n1.25", "--round", ".*more than the column's 1 decimals"),
@@ -295,6 +303,23 @@ class FileReadingTest {
     assertThatThrownBy(() -> Spellings.GUESSED_KEY.require("42.0")).hasMessageContaining("42.0");
   }
 
+  @Test
+  void aMadeTableFitsTheValuesAsTheOptionsReadThem() throws IOException {
+    String german = "k;price;lots;phone;at\n13.1.2026;9,50;1.250;+4930;13.01.2026 9:05\n";
+    assertThat(proposed(german, "--decimal-mark=, --date-order=dmy"))
+        .contains(
+            "k date", "price numeric(18,2)", "lots bigint", "phone text", "at timestamp without");
+    assertThat(
+            proposed("k,v\n1/13/2026 2:30 PM,\"1,234.5\"\n", "--decimal-mark=. --date-order=mdy"))
+        .contains("k timestamp", "v numeric(18,1)");
+    assertThat(proposed("k,v\n1,2026-01-13 14:30\n2,2026-01-13 14:30Z\n", "--time-zone=Asia/Tokyo"))
+        .contains("v timestamp with time zone");
+    assertThat(proposed("k,v\n007,1.2.26\n", "--keys-are-numbers --date-order=dmy"))
+        .contains("k bigint", "v text");
+    assertThatThrownBy(() -> proposed("k,v\n1,1767312000\n", "--epoch=seconds"))
+        .hasMessageContaining("which of the numbers are times");
+  }
+
   private static Arguments form(Table table, String text, String options, String outcome) {
     return Arguments.of(table, text, options, outcome);
   }
@@ -304,9 +329,13 @@ class FileReadingTest {
   }
 
   private String proposed(String text) throws IOException {
-    try (Records records = TextFile.records(write(text), new FileOptions(), null)) {
-      return Schema.definition(
-          TableProposal.of("t", records, lines(records), List.of("k")).table());
+    return proposed(text, "");
+  }
+
+  private String proposed(String text, String options) throws IOException {
+    FileOptions reading = DryRuns.reading("--key=k " + options);
+    try (Records records = TextFile.records(write(text), reading, null)) {
+      return Schema.definition(TableProposal.of("t", records, lines(records), reading).table());
     }
   }
 }

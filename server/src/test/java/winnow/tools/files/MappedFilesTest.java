@@ -159,7 +159,7 @@ class MappedFilesTest {
          "payload":{"after":{"id":1,"blob":"AP8Q"}}}""";
     try (Records records = TextFile.records(file(json), DryRuns.reading("--map *=after"), null)) {
       assertThat(
-              TableProposal.of("t", records, SmallFiles.lines(records), List.of("id"))
+              TableProposal.of("t", records, SmallFiles.lines(records), DryRuns.reading("--key=id"))
                   .table()
                   .types())
           .containsExactly(Type.INT8, Type.BYTEA);

@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.StatedLimit;
 import winnow.base.row.Field;
 import winnow.base.row.Table;
@@ -207,11 +207,10 @@ class TrailersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 40})
-  void theSumOfManyVariedRowsIsRefusedThoughRowsFollow(int following) {
+  void aRowInsideAFileMayHaveTheSumOfThoseAbove(int following) throws Exception {
     String first = "10.10 20.35 71.20 15.75 30.05 42.42 18.19 13.60 77.01 25.33 324.00";
-    assertThatThrownBy(
-            () -> DryRuns.summary(TRADES, "", withAmounts(first + " 10.00".repeat(following))))
-        .hasMessageContainingAll("line 12 ", "holds their sum");
+    assertThat(DryRuns.rows(TRADES, "", withAmounts(first + " 10.00".repeat(following))))
+        .hasSize(11 + following);
   }
 
   @Test
@@ -289,8 +288,23 @@ class TrailersTest {
         withAmounts(
             "101.17 220.40 335.05 148.90 512.33 267.81 390.26 173.64 455.72 289.58 2894.86"
                 + " 17.25 17.25".repeat(20));
-    assertThat(DryRuns.summary(TRADES, "--all-rows", file)).contains("51 rows");
-    KnownBug.shows("holds their sum", () -> DryRuns.summary(TRADES, "", file));
+    assertThat(DryRuns.summary(TRADES, "", file)).contains("51 rows");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWordForTotalsInTheKeyIsRefusedWhereverItStands(FileFormat format) throws Exception {
+    for (int place : new int[] {0, 1, 20_000, 40_000}) {
+      List<List<String>> rows = new ArrayList<>();
+      for (int row = 0; row < 40_000; row++) {
+        rows.add(List.of("Fee of K" + row, row % 97 + ".25"));
+      }
+      rows.add(place, List.of("Subtotal of K1", "5.25"));
+      Path file = folder.resolve("words");
+      String options = format.write(file, List.of("id", "amount"), rows);
+      assertThatThrownBy(() -> DryRuns.summary(TRADES, options, file))
+          .hasMessageContainingAll("a word for totals", "Subtotal of K1");
+    }
   }
 
   private Path withAmounts(String amounts) throws IOException {
@@ -305,9 +319,9 @@ class TrailersTest {
   @Test
   void aTrailerMayBeOfAllFilesOrInAFileOfItsOwn() throws Exception {
     Path day = write(DAY);
-    for (String last : List.of("B704,K1,2026-03-02,1~END,K1,2026-03-02,201", "END,3,,200")) {
+    for (String last : List.of("B704,K1,2026-03-02,1~FIN,K1,2026-03-02,201", "FIN,3,,200")) {
       assertThatThrownBy(() -> DryRuns.summary(TRADES, "", day, write(HEADER + last)))
-          .hasMessageContaining("holds their sum: END");
+          .hasMessageContaining("holds their sum: FIN");
     }
   }
 

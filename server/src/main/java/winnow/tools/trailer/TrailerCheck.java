@@ -1,4 +1,4 @@
-package winnow.door.doubt;
+package winnow.tools.trailer;
 
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.door.copy.Doubts;
-import winnow.door.doubt.RunningSum.Match;
+import winnow.tools.trailer.RunningSum.Match;
 
 /**
  * Decides whether one line could be about the rows, and not one of them. Few signs are enough
@@ -81,7 +81,7 @@ final class TrailerCheck {
     if (keys().noneMatch(atEdge ? this::isDoubtfulAtEdge : this::isDoubtfulInside)) {
       return null;
     }
-    return holdsSum() ? Doubt.HOLDS_SUM : holdsCount() ? " and holds their count" : "";
+    return holdsSum() ? " and holds their sum" : holdsCount() ? " and holds their count" : "";
   }
 
   /**
@@ -190,8 +190,7 @@ final class TrailerCheck {
 
   /** A file has many such lines, so chance has many tries. */
   private boolean isDoubtfulInside(int key) {
-    if (match == Match.CERTAIN
-        || isNamedSum()
+    if (isNamedSum()
         || (match.isAtLeast(Match.RARE) && (isOdd(key) || gaps(key) > 0 || isWord(key)))) {
       return true;
     }

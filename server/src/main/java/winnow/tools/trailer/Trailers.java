@@ -1,9 +1,8 @@
-package winnow.door.doubt;
+package winnow.tools.trailer;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
@@ -12,8 +11,10 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Table;
 import winnow.base.value.ByteSink;
 import winnow.base.value.Bytes;
+import winnow.door.doubt.TotalWords;
 
 /**
  * Finds the lines that could be trailers, totals or opening records, in one pass over the files of
@@ -25,14 +26,15 @@ public final class Trailers {
   private static final int MAX_OPENING_LINES = 3;
   private static final int MAX_CLOSING_LINES = 2;
 
-  private static final BitSet NO_QUOTES = new BitSet();
+  /** It reports no more lines of one file. */
+  public static final int MAX_DOUBTS = 10_000;
 
   /** Even one that is left out, or said to be real, counts among the others. */
-  private record Row(long line, SeenValue[] values, boolean mayBeDoubted, BitSet quoted) {
+  private record Row(long line, SeenValue[] values, boolean mayBeDoubted) {
     Row widened(int width) {
       SeenValue[] more = Arrays.copyOf(values, width);
       Arrays.fill(more, values.length, width, SeenValue.EMPTY);
-      return new Row(line, more, mayBeDoubted, quoted);
+      return new Row(line, more, mayBeDoubted);
     }
   }
 
@@ -43,11 +45,12 @@ public final class Trailers {
     private final List<SeenColumn> columns;
     private final List<RunningSum> sums;
     private SeenValue[] last;
+    private boolean hasTotalWords;
 
     /**
      * @param oneByOne adds the same rows, for when some of them have to be weighed
      */
-    public Survey(int width, long[] lines, Consumer<Trailers> oneByOne) {
+    private Survey(int width, long[] lines, Consumer<Trailers> oneByOne) {
       this.lines = lines;
       this.oneByOne = oneByOne;
       columns = Stream.generate(SeenColumn::new).limit(width).toList();
@@ -56,7 +59,7 @@ public final class Trailers {
     }
 
     /** Takes the row of the next line. The last row's array must not change. */
-    public void add(SeenValue[] values) {
+    private void add(SeenValue[] values) {
       for (int column = 0; column < values.length; column++) {
         columns.get(column).add(values[column]);
         sums.get(column).add(values[column]);
@@ -66,6 +69,10 @@ public final class Trailers {
   }
 
   private final List<Integer> key;
+
+  /** The column in which a word for totals is cause enough, or -1. */
+  private final int wordColumn;
+
   private final List<SeenColumn> columns;
   private final List<RunningSum> loadSums;
   private final Deque<Row> ahead = new ArrayDeque<>();
@@ -82,8 +89,17 @@ public final class Trailers {
   /** How many of those stand out. They must not make a trailer look usual. */
   private int openingLines;
 
-  /** Without a {@code key}, it finds what would be in doubt under any. */
-  public Trailers(int width, List<Integer> key) {
+  public Trailers(Table table) {
+    this(table.fields().size(), table.key(), TotalWords.column(table));
+  }
+
+  /** Finds what would be in doubt under any key, and words for totals in the first column. */
+  public Trailers(int width) {
+    this(width, List.of(), 0);
+  }
+
+  private Trailers(int width, List<Integer> key, int wordColumn) {
+    this.wordColumn = wordColumn;
     this.key = key;
     this.columns = new ArrayList<>(Stream.generate(SeenColumn::new).limit(width).toList());
     this.loadSums = newSums(width);
@@ -105,15 +121,7 @@ public final class Trailers {
 
   /** Adds one row, which may have more columns than those before it. */
   public void add(long line, SeenValue[] values, boolean mayBeDoubted) {
-    add(new Row(line, values, mayBeDoubted, NO_QUOTES));
-  }
-
-  /** Adds one row of text that is read only once, with the places of its values in quotes. */
-  public void add(long line, SeenValue[] values, BitSet quoted) {
-    add(new Row(line, values, true, quoted));
-  }
-
-  private void add(Row row) {
+    Row row = new Row(line, values, mayBeDoubted);
     if (row.values.length > columns.size()) {
       widen(row.values.length);
     }
@@ -164,6 +172,7 @@ public final class Trailers {
     for (int row = 0, at = 0; row < lines.length; row++) {
       at = read(text, at, places, values);
       survey.add(values);
+      survey.hasTotalWords |= hasTotalWords(values);
       alsoTo.accept(values, lines[row]);
     }
     return survey;
@@ -181,7 +190,7 @@ public final class Trailers {
     while (inTheMiddle && !ahead.isEmpty()) {
       advance(false, false);
     }
-    if (!inTheMiddle || !knowsAll(survey)) {
+    if (!inTheMiddle || (doubts.size() < MAX_DOUBTS && !knowsAll(survey))) {
       survey.oneByOne.accept(this);
       return;
     }
@@ -193,15 +202,21 @@ public final class Trailers {
     seenRows += lines.length;
     fileRows += lines.length;
     loadRows += lines.length;
-    previous = new Row(lines[lines.length - 1], survey.last, true, NO_QUOTES);
+    previous = new Row(lines[lines.length - 1], survey.last, true);
   }
 
   private boolean knowsAll(Survey survey) {
-    return IntStream.range(0, columns.size())
-        .allMatch(
-            column ->
-                columns.get(column).knowsAll(survey.columns.get(column))
-                    && fileSums.get(column).knowsAll(survey.sums.get(column)));
+    return !survey.hasTotalWords
+        && IntStream.range(0, columns.size())
+            .allMatch(
+                column ->
+                    columns.get(column).knowsAll(survey.columns.get(column))
+                        && fileSums.get(column).knowsAll(survey.sums.get(column)));
+  }
+
+  private boolean hasTotalWords(SeenValue[] row) {
+    return wordColumn >= 0
+        && TotalWords.areIn(row[wordColumn].bytes(), row[wordColumn].from(), row[wordColumn].to());
   }
 
   private SeenValue[] emptyRow() {
@@ -214,7 +229,7 @@ public final class Trailers {
   public List<Doubt> endFile(boolean lastIsRow) {
     if (lastIsRow && !ahead.isEmpty()) {
       Row last = ahead.removeLast();
-      ahead.add(new Row(last.line(), last.values(), false, last.quoted()));
+      ahead.add(new Row(last.line(), last.values(), false));
     }
     if (loadRows == 0 && ahead.size() == 1) {
       Row only = ahead.getFirst();
@@ -274,7 +289,9 @@ public final class Trailers {
     }
     Row row = ahead.removeFirst();
     boolean opening = fileRows < openingLines;
-    if (previous != null && !opening && (nearEnd || isWorthWeighing(row))) {
+    if (hasTotalWords(row.values())) {
+      doubt(row, TotalWords.REASON);
+    } else if (previous != null && !opening && (nearEnd || isWorthWeighing(row))) {
       weigh(row, new TrailerCheck(row.values(), previous.values(), others(), atEnd));
     }
     for (int column = 0; column < columns.size(); column++) {
@@ -291,11 +308,10 @@ public final class Trailers {
     previous = row;
   }
 
-  /** Far from the end, only a line with a value of a new look, or a sure sum, is weighed. */
+  /** Far from the end, only a line with a value of a new look is weighed. */
   private boolean isWorthWeighing(Row row) {
     for (int column = 0; column < columns.size(); column++) {
-      SeenValue value = row.values()[column];
-      if (columns.get(column).isNew(value) || fileSums.get(column).isCertainly(value.number())) {
+      if (columns.get(column).isNew(row.values()[column])) {
         return true;
       }
     }
@@ -347,14 +363,14 @@ public final class Trailers {
   private void weigh(Row row, TrailerCheck suspect) {
     String reason = suspect.doubt();
     if (reason != null) {
-      doubt(row, Doubt.UNLIKE + reason);
+      doubt(row, "it is unlike the others" + reason);
     }
   }
 
   private void doubt(Row row, String reason) {
-    if (row.mayBeDoubted()) {
+    if (row.mayBeDoubted() && doubts.size() < MAX_DOUBTS) {
       List<String> values = Arrays.stream(row.values()).map(SeenValue::text).toList();
-      doubts.add(new Doubt(row.line(), reason, values, row.quoted()));
+      doubts.add(new Doubt(row.line(), reason, values));
     }
   }
 }

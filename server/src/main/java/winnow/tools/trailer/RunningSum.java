@@ -1,4 +1,4 @@
-package winnow.door.doubt;
+package winnow.tools.trailer;
 
 import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
@@ -32,10 +32,7 @@ final class RunningSum {
     RARE,
 
     /** After ten or more amounts, if they are varied or all far smaller than it. */
-    BEYOND_CHANCE,
-
-    /** If they are both. Chance does not explain that even in one line of millions. */
-    CERTAIN;
+    BEYOND_CHANCE;
 
     boolean isAtLeast(Match other) {
       return compareTo(other) >= 0;
@@ -67,9 +64,9 @@ final class RunningSum {
     }
   }
 
-  /** Whether none of some later terms can pass {@link #isCertainly}, or adds a size. */
+  /** Whether none of some later terms adds a size. */
   boolean knowsAll(RunningSum later) {
-    return isVaried() ? later.largest < 2 * largest : sizes.containsAll(later.sizes);
+    return isVaried() || sizes.containsAll(later.sizes);
   }
 
   /** Adds later terms, all of which it knows. */
@@ -113,11 +110,6 @@ final class RunningSum {
     return sizes.size() >= MANY_TERMS;
   }
 
-  /** A quick test that nearly all of a large file's values fail. */
-  boolean isCertainly(double number) {
-    return isVaried() && Math.abs(number) >= 2 * largest && match(number) == Match.CERTAIN;
-  }
-
   Match match(double number) {
     double size = Math.abs(number);
     double steps = size / Math.pow(10, finestPlace);
@@ -142,7 +134,7 @@ final class RunningSum {
     if (precise
         || towers
         || (terms >= MANY_TERMS && standsOut && (oneSign || steps > MANY_STEPS))) {
-      return precise && towers ? Match.CERTAIN : Match.BEYOND_CHANCE;
+      return Match.BEYOND_CHANCE;
     }
     return steps > (standsOut ? SOME_STEPS : MANY_STEPS)
         ? Match.RARE

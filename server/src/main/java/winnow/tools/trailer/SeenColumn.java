@@ -1,4 +1,4 @@
-package winnow.door.doubt;
+package winnow.tools.trailer;
 
 import java.util.Arrays;
 

@@ -1,4 +1,4 @@
-package winnow.door.doubt;
+package winnow.tools.trailer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,7 +28,6 @@ public record SeenValue(byte[] bytes, int from, int to, int traits, double numbe
   static final int FILLER = 64;
 
   static final int TRAIT_SETS = 128;
-  public static final int MAX_COPIED_BYTES = 256;
   public static final SeenValue EMPTY = new SeenValue(new byte[0], 0, 0, 0, Double.NaN, 0);
 
   private static final Pattern NUMBERED = Pattern.compile("(.*?)(\\d{1,15})");
@@ -51,12 +50,6 @@ public record SeenValue(byte[] bytes, int from, int to, int traits, double numbe
       return Character.isLowerCase(c) ? LETTER | LOWER_CASE : LETTER;
     }
     return Character.isDigit(c) ? DIGIT : c == ' ' ? SPACE : PUNCTUATION;
-  }
-
-  /** For bytes that will change. Of a long value it keeps only the beginning. */
-  public static SeenValue copyOf(byte[] bytes, int from, int to) {
-    byte[] copy = Arrays.copyOfRange(bytes, from, Math.min(to, from + MAX_COPIED_BYTES));
-    return of(copy, 0, copy.length);
   }
 
   public static SeenValue of(byte[] bytes, int start, int end) {
@@ -132,28 +125,6 @@ public record SeenValue(byte[] bytes, int from, int to, int traits, double numbe
 
   public boolean isNumber() {
     return !Double.isNaN(number);
-  }
-
-  /** Whether it is no number, but has only digits and punctuation, as a date has. */
-  public boolean isPunctuatedDigits() {
-    return traits == (DIGIT | PUNCTUATION) && !isNumber();
-  }
-
-  public boolean namesTotals() {
-    return has(LETTER)
-        && !has(DIGIT)
-        && Doubts.about(bytes, from, to)
-        && Doubts.namesTotals(text());
-  }
-
-  /** How many digits follow the point of a number. Any other value has 0. */
-  int decimals() {
-    for (int at = to - 1; at >= from && has(PUNCTUATION) && isNumber(); at--) {
-      if (bytes[at] == '.') {
-        return to - at - 1;
-      }
-    }
-    return 0;
   }
 
   /** Whether it is a number other than 0. */
