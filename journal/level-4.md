@@ -16,6 +16,8 @@ The two schemas were compared by simple names, and so was the code of the ledger
 | Files | Pages of times go into several files | Looked like lost times |
 | Stored text | A map with `$const` or `$deleted` | Been misread by the snapshot's consumers |
 
+A table's options are text too, so the snapshot would have restored `keep_local` and then failed to list its tables. From level 4 a backup therefore names its level, in a field that earlier releases refuse.
+
 Logs, segments and the key index are as they were. Moved packages change no bytes.
 
 ## Options

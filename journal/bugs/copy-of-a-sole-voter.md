@@ -28,7 +28,7 @@ If the original has ended, the copy rightly serves. If the original was then sta
 Now a folder notes its path, and its copy leaves a mark in it and beside it (`SupersededFolder`). The one beside it is for a folder that is set aside or put back. The copy checks again after marking, so of two that start at once, at most one serves.
 A copy that is behind its original is refused at any address. `winnow mark-moved` leaves the mark for a copy on another machine.
 
-**Cost.** Without the link, a restart note is swept after an idle week even if its folder exists. A folder notes its path only from its first start under 0.8.0.
+**Cost.** A folder notes its path only from its first start under 0.8.0, so [the link came back](copy-of-an-upgraded-folder.md).
 
 What is left is a copy that cannot reach the old folder, which is [a limit](../../docs/operating/tolerance.md#a-sole-voters-copy-on-another-machine).
 

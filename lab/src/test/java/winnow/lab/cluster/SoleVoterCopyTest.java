@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.StatedLimit;
 import winnow.node.NodeConfig;
 import winnow.tools.cli.Main;
@@ -96,11 +99,69 @@ class SoleVoterCopyTest {
     }
   }
 
-  /** The original's path does not exist meanwhile, as on another machine. */
+  @Test
+  void aCopyFindsTheOriginalThoughTheEarlierReleaseNotedNoPath() throws Exception {
+    original.kill(0);
+    forgetPaths();
+    winnerAfterInsert(copy.up("768m", List.of()), "copy");
+    copy.kill(0);
+    Files.move(copy.folder(0), copy.dir().resolve("elsewhere"));
+
+    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy " + copy.folder(0));
+  }
+
+  @Test
+  void suchACopyDoesNotStartIfTheOriginalHasGoneOn() throws Exception {
+    lengthenAndKillTheOriginal();
+    forgetPaths();
+
+    assertThatThrownBy(() -> copy.up("768m", List.of()))
+        .hasMessageContaining("its copy " + original.folder(0));
+  }
+
+  @Test
+  void anOriginalThatCouldNotBeMarkedFindsItsCopyOnTheSameMachine() throws Exception {
+    original.kill(0);
+    Path away = Files.move(original.dir(), original.dir().resolveSibling("away"));
+    winnerAfterInsert(copy.up("768m", List.of()), "copy");
+    Files.move(away, original.dir());
+
+    assertThatThrownBy(() -> original.start(0)).hasMessageContaining("its copy " + copy.folder(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"db2", "/mnt/new disk"})
+  void theFirstCopyInReachTakesAnOperatorsMarkForItsOwn(String words) throws Exception {
+    original.kill(0);
+    Path third = Files.createDirectory(original.dir().resolveSibling("third"));
+    try (var second = new ProcessCluster(third, 1, ProcessCluster.freePort(1), Map.of())) {
+      Folders.copy(original.folder(0), second.folder(0));
+      assertThat(Main.commandLine().execute("mark-moved", "" + original.folder(0), "--to", words))
+          .isZero();
+
+      assertThat(winnerAfterInsert(copy.up("768m", List.of()), "copy")).containsExactly("copy");
+      copy.kill(0);
+      Files.move(copy.folder(0), copy.dir().resolve("elsewhere"));
+
+      assertThatThrownBy(() -> second.up("768m", List.of()))
+          .hasMessageContaining("its copy " + copy.folder(0));
+      assertThatThrownBy(() -> original.start(0))
+          .hasMessageContaining("its copy " + copy.folder(0));
+    }
+  }
+
+  /** As 0.7.0 leaves its folders. */
+  private void forgetPaths() throws IOException {
+    Files.delete(original.folder(0).resolve("ledger/home"));
+    Files.delete(copy.folder(0).resolve("ledger/home"));
+  }
+
+  /** Neither's path exists while the other runs, as on two machines. */
   private List<String> winnerOnACopyOutOfReach() throws Exception {
     Path away = Files.move(original.dir(), original.dir().resolveSibling("away"));
     List<String> winner = winnerAfterInsert(copy.up("768m", List.of()), "copy");
     copy.kill(0);
+    Files.move(copy.folder(0), copy.dir().resolve("elsewhere"));
     Files.move(away, original.dir());
     return winner;
   }

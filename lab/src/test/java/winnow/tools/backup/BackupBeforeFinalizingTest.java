@@ -46,6 +46,24 @@ class BackupBeforeFinalizingTest {
 
   @Test
   @Timeout(300)
+  void afterwardsEvenAPlainTablesBackupIsClosedToTheEarlierRelease() throws Exception {
+    Path backup = dir.resolve("routine");
+    try (ProcessCluster node = ProcessCluster.start(dir.resolve("node"), 1);
+        Connection db = node.connect(0)) {
+      execute(db, "CREATE TABLE plain (id int PRIMARY KEY)");
+      assertThat(Commands.run(node, "backup", backup)).endsWith("exit 0");
+    }
+    BackupManifest saved = BackupManifest.read(backup);
+    ClusterLevel.begin(3, _ -> {});
+    try {
+      assertThatThrownBy(() -> saved.write(backup)).hasMessageContaining("needs level 4");
+    } finally {
+      ClusterLevel.reached(ClusterLevel.highest());
+    }
+  }
+
+  @Test
+  @Timeout(300)
   void aFloorSplitsNoLoadFromBeforeTheUpgradeIsFinalized() throws Exception {
     try (ProcessCluster cluster = upgraded();
         Connection db = cluster.connect(0)) {

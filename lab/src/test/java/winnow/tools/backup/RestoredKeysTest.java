@@ -129,7 +129,8 @@ class RestoredKeysTest {
             cut.stampPages(),
             cut.laterStamps(),
             cut.items().stream().filter(item -> !(item instanceof CatalogItem.OfOldRows)).toList(),
-            cut.sinks());
+            cut.sinks(),
+            cut.level());
     saved.finished(unchecked, saved.times()).write(dir.resolve("backup"));
     restore();
 

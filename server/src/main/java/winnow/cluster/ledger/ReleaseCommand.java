@@ -44,7 +44,9 @@ public sealed interface ReleaseCommand extends Command {
             "Upgrade or retire them. sys.nodes shows each node's release.");
       }
       LedgerState raised = state.with(known.at(level));
-      if (known.level() >= OldRows.LEVEL || level < OldRows.LEVEL) {
+      if (known.level() >= OldRows.LEVEL
+          || level < OldRows.LEVEL
+          || OldRowsEvidence.awaitsRestore(raised)) {
         return raised;
       }
       // Level 1 has noted no span for the large transactions that are still showing.

@@ -110,7 +110,9 @@ public sealed interface RestorationCommand {
           extents = extents.close(extent);
         }
       }
-      LedgerState open = new CatalogCommand.SetProperty(Restoration.RUNNING, null).apply(state);
+      LedgerState open =
+          new CatalogCommand.SetProperty(Restoration.RUNNING, null)
+              .apply(OldRowsEvidence.afterRestore(state));
       return jump(set(open.with(extents), Restoration.FINISHED, backup), firstNewSeq, rows, losers);
     }
   }

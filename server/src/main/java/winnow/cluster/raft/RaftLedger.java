@@ -139,7 +139,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     if (!papers.hasJoined()) {
       papers = join(host, paths, place, seeds, papers);
     }
-    SupersededFolder folder = new SupersededFolder(host.disk(), paths.data(), papers);
+    SupersededFolder folder = new SupersededFolder(host.disk(), paths, papers);
     folder.refuse();
     if (Voter.acceptsDamage(host)) {
       LOG.warn(
@@ -182,7 +182,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
           ledger.core.start(true);
           ledger.persist(() -> ledger.propose(found));
           founding.spend().run();
-          new SupersededFolder(host.disk(), paths.data(), papers).takeOver();
+          new SupersededFolder(host.disk(), paths, papers).takeOver();
           ledger.savePapersWithSpare();
           ledger.admitOthers();
         });

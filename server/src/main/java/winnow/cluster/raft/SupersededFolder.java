@@ -19,12 +19,16 @@ import winnow.base.host.LocalDisk;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.raft.log.CommitMark;
+import winnow.cluster.raft.log.Lineage;
+import winnow.cluster.raft.log.NodePaths;
 import winnow.cluster.raft.membership.NodeIdentity;
+import winnow.cluster.raft.restart.LastFolder;
 
 /**
  * Lets only one of a sole voter's folder and its copies go on, as far as they can reach each other.
  * A folder notes its own path, and so tells a copy where it came from. Before the copy serves, it
- * leaves a mark in that folder, and another beside it, which stays if the folder is put back.
+ * leaves a mark in that folder, and another beside it, which stays if the folder is put back. It
+ * does the same for the machine's {@link LastFolder}, since 0.7.0 notes no path.
  */
 public final class SupersededFolder {
   private static final Logger LOG = LoggerFactory.getLogger(SupersededFolder.class);
@@ -68,6 +72,11 @@ public final class SupersededFolder {
       }
     }
 
+    /** Whether it is an operator's mark, which the copy that it was meant for replaces. */
+    boolean isInWords() {
+      return !folder.startsWith("/");
+    }
+
     void write(Disk disk, String file) {
       disk.replace(file, text().getBytes(UTF_8));
     }
@@ -79,22 +88,38 @@ public final class SupersededFolder {
   }
 
   private final Disk disk;
+  private final NodePaths paths;
   private final Path own;
   private final long identity;
   private final boolean isSoleVoter;
-  private final Home last;
+  private final long moves;
+
+  /** The other folders that a sole voter is known to have served in. */
+  private final List<Path> origins;
 
   /** As the folder had it before this start. */
   private final long committed;
 
-  SupersededFolder(Disk disk, Path folder, NodeIdentity papers) {
+  /** Null if the folder has noted its path. Otherwise it must not differ from its origin's. */
+  private final Lineage.@Nullable Tip tip;
+
+  SupersededFolder(Disk disk, NodePaths paths, NodeIdentity papers) {
     this.disk = disk;
-    own = realPath(folder);
+    this.paths = paths;
+    own = realPath(paths.data());
     identity = papers.identity();
     isSoleVoter = papers.cluster().voters().equals(List.of(papers.member()));
-    Home noted = isSoleVoter ? Home.read(own.resolve(HOME), identity) : noted(own, identity);
-    last = noted != null ? noted : new Home(identity, 0, own.toString());
+    Home last = isSoleVoter ? Home.read(own.resolve(HOME), identity) : noted(own, identity);
+    moves = last == null ? 0 : last.moves;
+    origins =
+        Stream.concat(
+                Stream.ofNullable(last).map(home -> Path.of(home.folder)),
+                LastFolder.find(paths, identity).stream())
+            .filter(folder -> isSoleVoter && !folder.equals(own))
+            .distinct()
+            .toList();
     committed = CommitMark.read(disk).index();
+    tip = last == null ? papers.tip() : null;
   }
 
   /** Among several voters the others decide which folder is current, so damage does no harm. */
@@ -106,7 +131,7 @@ public final class SupersededFolder {
     }
   }
 
-  /** Marks a stopped node's folder for a copy that will not reach it. Returns the mark's file. */
+  /** Marks a stopped node's folder for a copy that may not reach it. Returns the mark's file. */
   public static Path markMoved(Path folder, String destination) {
     Path old = realPath(folder);
     NodeIdentity papers = NodeIdentity.load(new LocalDisk(old));
@@ -114,56 +139,66 @@ public final class SupersededFolder {
       throw new WinnowException(SqlState.WRONG_STATE, folder + " is no node's folder");
     }
     Home last = noted(old, papers.identity());
-    new Home(papers.identity(), (last == null ? 0 : last.moves) + 1, destination)
+    // Only a copy's own mark begins with a slash.
+    String words = destination.replaceFirst("^/", "at /");
+    new Home(papers.identity(), (last == null ? 0 : last.moves) + 1, words)
         .write(new LocalDisk(old), MARK);
     return old.resolve(MARK);
   }
 
   /** Throws if another folder has gone on as this member. */
   void refuse() {
-    Path origin = Path.of(last.folder);
     List<Path> marks =
         isSoleVoter
-            ? Stream.of(own, origin)
+            ? Stream.concat(Stream.of(own), origins.stream())
                 .flatMap(folder -> Stream.of(folder.resolve(MARK), beside(folder)))
-                .distinct()
                 .toList()
             : List.of(own.resolve(MARK));
     for (Path file : marks) {
       Home mark = Home.read(file, identity);
-      // A mark elsewhere that names this folder is from a start that ended before it served.
-      if (mark != null
-          && (file.startsWith(own)
-              || (mark.moves > last.moves && !mark.folder.equals(own.toString())))) {
+      if (mark != null && (file.startsWith(own) || isOfAnotherCopy(mark))) {
         throw outOfDate(
             mark.folder,
             "delete it, and whichever of these exist: "
                 + String.join(", ", marks.stream().map(Path::toString).toList()));
       }
     }
-    if (isCopyOf(origin) && CommitMark.read(new LocalDisk(origin)).index() > committed) {
-      throw outOfDate(last.folder, "rename its folder");
+    for (Path origin : origins) {
+      if (hasGoneOn(origin)) {
+        throw outOfDate(origin.toString(), "rename its folder");
+      }
     }
+  }
+
+  /** A mark that names this folder is from a start that ended before it served. */
+  private boolean isOfAnotherCopy(Home mark) {
+    return mark.moves > moves && !mark.isInWords() && !mark.folder.equals(own.toString());
+  }
+
+  private boolean hasGoneOn(Path origin) {
+    NodeIdentity theirs = papersIn(origin);
+    return theirs != null
+        && (CommitMark.read(new LocalDisk(origin)).index() > committed
+            || (tip != null && !tip.equals(theirs.tip())));
   }
 
   /** Call it once the ledger has accepted this folder, and before it serves. */
   void takeOver() {
-    Path origin = Path.of(last.folder);
-    boolean hasMoved = isSoleVoter && !origin.equals(own);
-    Home home = new Home(identity, last.moves + (hasMoved ? 1 : 0), own.toString());
+    Home home = new Home(identity, moves + (origins.isEmpty() ? 0 : 1), own.toString());
     refuse();
-    if (hasMoved) {
-      mark(origin, home);
+    if (!origins.isEmpty()) {
+      origins.forEach(origin -> mark(origin, home));
       // If both start at once, the other finds the mark, or this one finds the other's new entry.
       refuse();
       home.write(disk, HOME);
     } else if (!home.equals(noted(own, identity))) {
       tryTo("note this folder's path", () -> home.write(disk, HOME));
     }
+    tryTo("link to this folder", () -> LastFolder.become(paths, identity));
   }
 
   private void mark(Path origin, Home home) {
-    if (isCopyOf(origin)) {
+    if (papersIn(origin) != null) {
       try {
         home.write(new LocalDisk(origin), MARK);
       } catch (UncheckedIOException | WinnowException failure) {
@@ -189,16 +224,17 @@ public final class SupersededFolder {
     }
   }
 
-  private boolean isCopyOf(Path origin) {
+  /** Null unless that is another folder of this member. */
+  private @Nullable NodeIdentity papersIn(Path origin) {
     try {
-      if (!isSoleVoter || !Files.isDirectory(origin) || Files.isSameFile(origin, own)) {
-        return false;
+      if (!Files.isDirectory(origin) || Files.isSameFile(origin, own)) {
+        return null;
       }
       NodeIdentity theirs = NodeIdentity.load(new LocalDisk(origin));
-      return theirs != null && theirs.identity() == identity;
+      return theirs != null && theirs.identity() == identity ? theirs : null;
     } catch (IOException | UncheckedIOException | WinnowException failure) {
       LOG.warn("This member's earlier folder {} cannot be read: {}", origin, failure.toString());
-      return false;
+      return null;
     }
   }
 

@@ -27,6 +27,8 @@ import winnow.cluster.ledger.catalog.OldCatalog;
  * @param stampPages how many pages of the timeline come before {@code laterStamps}
  * @param items views, roles, grants and the past of all names
  * @param sinks their names, since they are not saved
+ * @param level its cluster's, or 0 below {@link #FIRST_NAMED_LEVEL}. Earlier releases refuse the
+ *     field, and so never meet what no schema shows them, such as a table's new option.
  */
 public record BackupCut(
     long cluster,
@@ -38,8 +40,11 @@ public record BackupCut(
     long stampPages,
     SavedStamps laterStamps,
     List<CatalogItem> items,
-    List<String> sinks) {
+    List<String> sinks,
+    int level) {
   public static final Envelope<BackupCut> FORMAT = new Envelope<>("backup cut", 2, BackupCut.class);
+
+  static final int FIRST_NAMED_LEVEL = 4;
 
   /** Begins the name of a table that a restore is filling. */
   public static final String WORKING_PREFIX = "restoring_";
@@ -63,7 +68,8 @@ public record BackupCut(
         stampPages,
         laterStamps,
         others,
-        sinks);
+        sinks,
+        level);
   }
 
   BackupCut without(Predicate<Table> unwanted) {
@@ -77,7 +83,8 @@ public record BackupCut(
         stampPages,
         laterStamps,
         items,
-        sinks);
+        sinks,
+        level);
   }
 
   public Catalog catalog() {

@@ -60,6 +60,7 @@ public record LedgerCut(LedgerState state) {
         properties.put(ForgottenStubs.atCutProperty(table.id()), Long.toString(forgotten));
       }
     }
+    int level = state.releases().level();
     return new CountedCut(
         new BackupCut(
             state.cluster().id(),
@@ -73,7 +74,8 @@ public record LedgerCut(LedgerState state) {
             allowed.objects().withSubscriptions(ObjectSet.of(List.of())).items().stream()
                 .map(this::asFreed)
                 .toList(),
-            state.sinks().values().stream().map(StoredSink::name).sorted().toList()),
+            state.sinks().values().stream().map(StoredSink::name).sorted().toList(),
+            level < BackupCut.FIRST_NAMED_LEVEL ? 0 : level),
         numberedRows(tables),
         losers);
   }

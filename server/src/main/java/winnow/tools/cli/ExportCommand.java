@@ -63,7 +63,7 @@ final class ExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws SQLException, IOException {
     Path path = Path.of(file);
-    if (LocalPaths.refuses(spec.commandLine(), path)) {
+    if (LocalPaths.refuses(spec.commandLine(), file)) {
       return ExitCode.USAGE;
     }
     if (Times.countsWestward(zone)) {

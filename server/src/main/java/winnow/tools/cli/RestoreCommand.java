@@ -71,7 +71,7 @@ final class RestoreCommand implements Callable<Integer> {
       throw Problems.of("--checkpoint takes the number of a bucket's checkpoint, from 1");
     }
     if (!source.startsWith(BucketAddress.SCHEME)) {
-      return LocalPaths.refuses(spec.commandLine(), Path.of(source))
+      return LocalPaths.refuses(spec.commandLine(), source)
           ? CommandLine.ExitCode.USAGE
           : run(new Restore(Path.of(source), tables, out));
     }

@@ -74,7 +74,7 @@ public final class NoteFile implements Closeable {
     }
   }
 
-  private static Path privateNotes(NodePaths paths) throws IOException {
+  static Path privateNotes(NodePaths paths) throws IOException {
     Path notes = notes(paths);
     Files.createDirectories(notes, PosixFilePermissions.asFileAttribute(PRIVATE));
     if (!Files.getAttribute(notes, "unix:uid", NOFOLLOW_LINKS).equals(user())
@@ -92,16 +92,15 @@ public final class NoteFile implements Closeable {
     return paths.memory().resolve("winnow-" + user());
   }
 
-  private static String name(long identity) throws IOException {
+  static String name(long identity) throws IOException {
     return Long.toHexString(identity) + "-" + Files.readString(BOOT_ID).strip();
   }
 
   private static void sweep(Path notes) throws IOException {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(notes, "[0-9a-f]*-*")) {
       for (Path entry : entries) {
-        // Releases up to 0.7.0 kept a link to the node's folder beside its note.
         String name = entry.getFileName().toString().replaceFirst("[.].*", "");
-        if (isAbandoned(notes.resolve(name))) {
+        if (!LastFolder.leadsAnywhere(entry) && isAbandoned(notes.resolve(name))) {
           Files.deleteIfExists(entry);
         }
       }
