@@ -47,5 +47,4 @@ We went by the library's issues, the draft of the notes for 1.1.0, and both vers
 
 To look for others, 1.0.1 read 120 files from pyarrow, with 3.8 million rows. They mixed sparse, dense and long runs of NULLs, groups, lists beside them, both page versions, and plain, dictionary and delta encodings. Every value was right.
 
-**Not upgraded.** 1.1.0 has three times the source, and has changed the inner classes on which `ParquetLz4` rests. Its source also refuses a page whose count of NULLs is -1, which parquet-java before 1.18 writes when statistics are off.
-It would read the first two cases, so it is worth a trial on a wide set of files.
+**Upgraded since,** when [damaged pages](bugs/parquet-damage-loads.md) were shown to load. That page has what 1.1.0 still lets through.

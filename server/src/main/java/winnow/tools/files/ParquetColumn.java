@@ -193,9 +193,23 @@ final class ParquetColumn {
     if (isBytes) {
       writeBytes(path(), group.getBinary(place), type.kind() == Kind.BYTEA, target, out);
     } else {
+      int start = out.size();
       printer.write(group, out);
+      if (schema.logicalType() instanceof LogicalType.DecimalType decimal) {
+        requirePrecision(decimal, out, start);
+      }
     }
     return true;
+  }
+
+  private void requirePrecision(LogicalType.DecimalType decimal, ByteSink text, int start) {
+    int first = text.array()[start] == '-' ? start + 1 : start;
+    int wholeDigits = text.size() - first - (decimal.scale() > 0 ? decimal.scale() + 1 : 0);
+    if (wholeDigits > decimal.precision() - decimal.scale() && text.array()[first] != '0') {
+      throw Problems.of(
+          "a value of its column \"%s\" has more than that column's %d digits, so the file is damaged"
+              .formatted(name(), decimal.precision()));
+    }
   }
 
   /** Many programs write text as bytes, without saying that it is text. */

@@ -1,11 +1,12 @@
 package winnow.tools.files;
 
-import dev.hardwood.HardwoodContext;
+import dev.hardwood.internal.DecodeBuffers;
+import dev.hardwood.internal.HardwoodContextImpl;
 import dev.hardwood.internal.compression.Decompressor;
 import dev.hardwood.internal.compression.DecompressorFactory;
-import dev.hardwood.internal.reader.HardwoodContextImpl;
 import dev.hardwood.metadata.CompressionCodec;
-import java.io.IOException;
+import dev.hardwood.reader.ParquetReadException;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -23,7 +24,7 @@ final class ParquetLz4 implements Decompressor {
   private final LZ4SafeDecompressor blocks = LZ4Factory.safeInstance().safeDecompressor();
 
   /** One that uses this for that codec. The library has no setting for it. */
-  static HardwoodContext context() {
+  static HardwoodContextImpl context() {
     HardwoodContextImpl context = HardwoodContextImpl.create();
     DecompressorFactory others = context.decompressorFactory();
     try {
@@ -45,32 +46,46 @@ final class ParquetLz4 implements Decompressor {
     return context;
   }
 
+  /** What the library's codecs need to unpack a page. */
+  static DecodeBuffers scratch() {
+    try {
+      Constructor<DecodeBuffers> hidden = DecodeBuffers.class.getDeclaredConstructor();
+      hidden.setAccessible(true);
+      return hidden.newInstance();
+    } catch (ReflectiveOperationException changed) {
+      throw new LinkageError("the Parquet reader has changed", changed);
+    }
+  }
+
   @Override
-  public byte[] decompress(ByteBuffer page, int length) throws IOException {
+  public byte[] decompress(ByteBuffer page, int length, byte[] plain, DecodeBuffers scratch) {
     byte[] packed = new byte[page.remaining()];
     page.duplicate().get(packed);
-    byte[] plain = new byte[length];
     try {
       // A bare block of any contents begins with a literal, so its first byte is 16 or more.
       boolean framed = length > 0 && packed.length > 0 && Byte.toUnsignedInt(packed[0]) < 16;
       int unpacked =
-          length == 0 ? 0 : framed ? unframe(packed, plain) : blocks.decompress(packed, plain);
+          length == 0
+              ? 0
+              : framed
+                  ? unframe(packed, plain, length)
+                  : blocks.decompress(packed, 0, packed.length, plain, 0, length);
       if (unpacked != length) {
-        throw new IOException("a page is shorter than it says, so the file is damaged");
+        throw new ParquetReadException("a page is shorter than it says, so the file is damaged");
       }
     } catch (LZ4Exception
         | BufferUnderflowException
         | IndexOutOfBoundsException
         | IllegalArgumentException broken) {
-      throw new IOException("a page is not LZ4, so the file is damaged", broken);
+      throw new ParquetReadException("a page is not LZ4, so the file is damaged", broken);
     }
     return plain;
   }
 
-  private int unframe(byte[] packed, byte[] plain) {
+  private int unframe(byte[] packed, byte[] plain, int length) {
     ByteBuffer in = ByteBuffer.wrap(packed);
     int at = 0;
-    while (at < plain.length) {
+    while (at < length) {
       for (int end = at + in.getInt(); at < end; ) {
         int blockBytes = in.getInt();
         at += blocks.decompress(packed, in.position(), blockBytes, plain, at, end - at);

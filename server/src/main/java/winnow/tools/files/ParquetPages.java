@@ -1,16 +1,19 @@
 package winnow.tools.files;
 
 import com.google.common.io.CountingInputStream;
+import dev.hardwood.internal.compression.DecompressorFactory;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,24 +32,45 @@ import winnow.tools.client.Problems;
 final class ParquetPages {
   private static final int BUFFER_BYTES = 512;
 
-  private ParquetPages() {}
+  private final ParquetInput input;
+  private final FileChannel channel;
+  private final DecompressorFactory codecs;
 
-  /** Throws unless each of these flat columns has one value for each row. */
-  static void requireRows(Path file, List<RowGroup> groups, List<ColumnSchema> columns)
-      throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      for (RowGroup group : groups) {
-        for (ColumnSchema column : columns) {
-          require(channel, column, group.columns().get(column.columnIndex()), group.numRows());
-        }
-      }
-    }
+  private ParquetPages(ParquetInput input, FileChannel channel, DecompressorFactory codecs) {
+    this.input = input;
+    this.channel = channel;
+    this.codecs = codecs;
   }
 
-  private static void require(
-      FileChannel channel, ColumnSchema column, ColumnChunk chunk, long rows) throws IOException {
+  /** Throws unless each of these flat columns has one value for each row. */
+  static void requireRows(
+      ParquetInput input,
+      FileMetaData footer,
+      List<ColumnSchema> columns,
+      DecompressorFactory codecs) {
+    long rows = footer.rowGroups().stream().mapToLong(RowGroup::numRows).sum();
+    if (rows < footer.numRows()) {
+      throw Problems.of(
+          "its groups have %,d of its %,d rows, so the file is damaged"
+              .formatted(rows, footer.numRows()));
+    }
+    columns.parallelStream()
+        .forEach(
+            column -> {
+              try (FileChannel channel = FileChannel.open(input.path)) {
+                for (RowGroup group : footer.rowGroups()) {
+                  new ParquetPages(input, channel, codecs)
+                      .require(column, group.columns().get(column.columnIndex()), group.numRows());
+                }
+              } catch (IOException unreadable) {
+                throw new UncheckedIOException(unreadable.getMessage(), unreadable);
+              }
+            });
+  }
+
+  private void require(ColumnSchema column, ColumnChunk chunk, long rows) throws IOException {
     String name = column.name();
-    Map<Long, Integer> pages = valuesByOffset(channel, column, chunk.metaData(), rows);
+    Map<Long, Integer> pages = valuesByOffset(column, chunk.metaData(), rows);
     long values = pages.values().stream().mapToLong(Integer::longValue).sum();
     if (values != rows) {
       throw Problems.of(
@@ -59,7 +83,7 @@ final class ParquetPages {
     }
     Predicate<Long> counts = offset -> pages.getOrDefault(offset, 1) != 0;
     List<Long> indexed =
-        Util.readOffsetIndex(from(channel, index)).getPage_locations().stream()
+        Util.readOffsetIndex(from(index)).getPage_locations().stream()
             .map(PageLocation::getOffset)
             .filter(counts)
             .toList();
@@ -71,8 +95,7 @@ final class ParquetPages {
   }
 
   /** In the file's order. A dictionary has no values. */
-  private static Map<Long, Integer> valuesByOffset(
-      FileChannel channel, ColumnSchema column, ColumnMetaData chunk, long rows)
+  private Map<Long, Integer> valuesByOffset(ColumnSchema column, ColumnMetaData chunk, long rows)
       throws IOException {
     Long dictionary = chunk.dictionaryPageOffset();
     long at =
@@ -81,20 +104,29 @@ final class ParquetPages {
             : Math.min(dictionary, chunk.dataPageOffset());
     long end = at + chunk.totalCompressedSize();
     Map<Long, Integer> pages = new LinkedHashMap<>();
+    ParquetRuns runs =
+        new ParquetRuns(column.maxDefinitionLevel(), codecs.getDecompressor(chunk.codec()));
     long values = 0;
     while (values < rows && at < end) {
-      CountingInputStream bytes = new CountingInputStream(from(channel, at));
+      CountingInputStream bytes = new CountingInputStream(from(at));
       PageHeader page = Util.readPageHeader(bytes);
       requireReadableNulls(column, page);
+      input.note(at, page);
       int count = valuesOf(page);
       pages.put(at, count);
       values += count;
-      at += bytes.getCount() + Math.max(0, page.getCompressed_page_size());
+      int length = page.getCompressed_page_size();
+      at += bytes.getCount() + length;
+      if (length < 0 || !runs.areWhole(page, ByteBuffer.wrap(bytes.readNBytes(length)))) {
+        throw Problems.of(
+            "a page of its column \"%s\" has broken runs of NULLs or values, so the file is damaged"
+                .formatted(column.name()));
+      }
     }
     return pages;
   }
 
-  /** The reader takes every encoding of them for RLE, and can so give NULL for a whole page. */
+  /** Only RLE can be checked. */
   private static void requireReadableNulls(ColumnSchema column, PageHeader page) {
     if (column.maxDefinitionLevel() > 0 && page.isSetData_page_header()) {
       Encoding encoding = page.getData_page_header().getDefinition_level_encoding();
@@ -114,7 +146,7 @@ final class ParquetPages {
     return page.isSetData_page_header_v2() ? page.getData_page_header_v2().getNum_values() : 0;
   }
 
-  private static InputStream from(FileChannel channel, long offset) throws IOException {
+  private InputStream from(long offset) throws IOException {
     return new BufferedInputStream(Channels.newInputStream(channel.position(offset)), BUFFER_BYTES);
   }
 }

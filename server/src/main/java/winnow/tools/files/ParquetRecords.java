@@ -1,7 +1,7 @@
 package winnow.tools.files;
 
 import com.google.common.collect.Iterables;
-import dev.hardwood.HardwoodContext;
+import dev.hardwood.internal.HardwoodContextImpl;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
@@ -43,8 +43,8 @@ public final class ParquetRecords implements Records {
 
   private final Path file;
   private final boolean temporary;
-  private final HardwoodContext context = ParquetLz4.context();
-  private final ParquetFileReader reader;
+  private final HardwoodContextImpl context = ParquetLz4.context();
+  private ParquetFileReader reader;
   private final List<ParquetColumn> columns;
   private final RowReader rows;
   private final Type[] types;
@@ -84,7 +84,8 @@ public final class ParquetRecords implements Records {
       throws IOException {
     this.file = file;
     this.temporary = temporary;
-    this.reader = ParquetFileReader.open(new ParquetInput(file), context);
+    ParquetInput input = new ParquetInput(file);
+    this.reader = ParquetFileReader.open(input, context);
     Mapping mapping = reading.mapping();
     FieldNode root;
     try {
@@ -100,9 +101,15 @@ public final class ParquetRecords implements Records {
             "it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.");
       }
       ParquetPages.requireRows(
-          file,
-          reader.getFileMetaData().rowGroups(),
-          columns.stream().map(column -> column.schema).toList());
+          input,
+          reader.getFileMetaData(),
+          columns.stream().map(column -> column.schema).toList(),
+          context.decompressorFactory());
+      if (input.hasChanged()) {
+        // The library keeps the end of the file, which it has read for the footer.
+        reader.close();
+        reader = ParquetFileReader.open(input, context);
+      }
       this.rows = reader.rowReader();
     } catch (IOException | RuntimeException unreadable) {
       reader.close();
@@ -230,9 +237,13 @@ public final class ParquetRecords implements Records {
   }
 
   private boolean advance() {
-    if (!pending && rows.hasNext()) {
-      rows.next();
-      pending = true;
+    try {
+      if (!pending && rows.hasNext()) {
+        rows.next();
+        pending = true;
+      }
+    } catch (IOException unreadable) {
+      throw new UncheckedIOException(unreadable.getMessage(), unreadable);
     }
     return pending;
   }

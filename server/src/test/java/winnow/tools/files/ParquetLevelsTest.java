@@ -3,6 +3,7 @@ package winnow.tools.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,12 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
@@ -33,9 +36,12 @@ import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import winnow.base.row.WinnowException;
 
 /** The two encodings in which a page says which of its values are NULL. */
 class ParquetLevelsTest {
@@ -59,11 +65,75 @@ class ParquetLevelsTest {
     assertThat(amounts(file)).hasSize(33).containsOnlyOnce("1250").endsWith(null, "1250");
   }
 
+  /** Each is the sound page above with one number changed. */
+  @ParameterizedTest
+  @CsvSource({
+    "no marks, 0 0 0 0 64 0 2 1",
+    "too few marks, 4 0 0 0 62 0 2 1",
+    "a mark that is neither, 4 0 0 0 64 0 2 3",
+    "a mark that is cut to NULL, 4 0 0 0 64 0 2 2",
+    "packed marks that end early, 4 0 0 0 64 0 7 1",
+    "more values than the page has, 4 0 0 0 64 1 2 1"
+  })
+  void damagedMarksAreRefused(String damage, String bytes) throws IOException {
+    int[] levels = Stream.of(bytes.split(" ")).mapToInt(Integer::parseInt).toArray();
+    Path file = write(FieldRepetitionType.OPTIONAL, Encoding.RLE, 33, levels);
+
+    assertThatThrownBy(() -> amounts(file), "%s", damage).isInstanceOf(WinnowException.class);
+  }
+
+  @Test
+  void aFooterThatHasLostItsGroupsIsRefused() throws IOException {
+    Path file = write(FieldRepetitionType.REQUIRED, Encoding.RLE, 1);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.writeBytes(MAGIC);
+    byte[] sound = Files.readAllBytes(file);
+    int length = ByteBuffer.wrap(sound).order(ByteOrder.LITTLE_ENDIAN).getInt(sound.length - 8);
+    FileMetaData footer =
+        Util.readFileMetaData(new ByteArrayInputStream(sound, sound.length - 8 - length, length));
+    Util.writeFileMetaData(footer.setRow_groups(List.of()), out);
+    out.writeBytes(littleEndian(out.size() - MAGIC.length));
+    out.writeBytes(MAGIC);
+
+    assertThatThrownBy(() -> amounts(Files.write(file, out.toByteArray())))
+        .hasMessageContaining("its groups have 0 of its 1 rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'4,2', 9999, 99.99", "'4,2', 10000,", "'2,2', -99, -0.99", "'2,2', -100,"})
+  void aDecimalMustFitItsOwnType(String type, int unscaled, @Nullable String read)
+      throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message m { required int32 a (DECIMAL(" + type + ")); }");
+    Path file = folder.resolve("decimal.parquet");
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      writer.write(new SimpleGroup(schema).append("a", unscaled));
+    }
+
+    if (read == null) {
+      assertThatThrownBy(() -> amounts(file)).hasMessageContaining("the file is damaged");
+    } else {
+      assertThat(amounts(file)).containsExactly(read);
+    }
+  }
+
   /** As today's Java writers do. */
   @Test
   void aColumnWithoutNullsMayNameTheOldOne() throws IOException {
     assertThat(amounts(write(FieldRepetitionType.REQUIRED, Encoding.BIT_PACKED, 1)))
         .containsExactly("1250");
+  }
+
+  /** As Java writers before 1.18 do without statistics. */
+  @Test
+  void aPageMaySayThatItHasMinusOneNulls() throws IOException {
+    DataPageHeaderV2 data = new DataPageHeaderV2(3, -1, 3, Encoding.PLAIN, 4, 0);
+    PageHeader page = new PageHeader(PageType.DATA_PAGE_V2, 8, 8).setData_page_header_v2(data);
+
+    assertThat(amounts(write(FieldRepetitionType.OPTIONAL, page, 3, 4, 0, 2, 1)))
+        .containsExactly(null, null, "1250");
   }
 
   /** Java writers label an interval as the type whose values are all NULL, too. */
@@ -79,9 +149,7 @@ class ParquetLevelsTest {
       writer.write(new SimpleGroup(schema).append("term", Binary.fromConstantByteArray(term)));
     }
 
-    KnownBug.shows(
-        "NULL-typed column",
-        () -> assertThat(amounts(file)).containsExactly("1 months 2 days 3 milliseconds"));
+    assertThat(amounts(file)).containsExactly("1 months 2 days 3 milliseconds");
   }
 
   private static List<String> amounts(Path file) throws IOException {
@@ -97,12 +165,17 @@ class ParquetLevelsTest {
   /** One page, whose only value is 1250. */
   private Path write(FieldRepetitionType repetition, Encoding encoding, int rows, int... levels)
       throws IOException {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    out.writeBytes(MAGIC);
     int length = levels.length + Integer.BYTES;
     DataPageHeader data = new DataPageHeader(rows, Encoding.PLAIN, encoding, Encoding.BIT_PACKED);
-    Util.writePageHeader(
-        new PageHeader(PageType.DATA_PAGE, length, length).setData_page_header(data), out);
+    PageHeader page = new PageHeader(PageType.DATA_PAGE, length, length).setData_page_header(data);
+    return write(repetition, page, rows, levels);
+  }
+
+  private Path write(FieldRepetitionType repetition, PageHeader page, int rows, int... levels)
+      throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.writeBytes(MAGIC);
+    Util.writePageHeader(page, out);
     for (int level : levels) {
       out.write(level);
     }
@@ -111,7 +184,7 @@ class ParquetLevelsTest {
     ColumnMetaData chunk =
         new ColumnMetaData(
             Type.INT32,
-            List.of(Encoding.PLAIN, encoding),
+            List.of(Encoding.PLAIN, Encoding.RLE),
             List.of("amount"),
             CompressionCodec.UNCOMPRESSED,
             rows,
