@@ -44,6 +44,8 @@ enum Invariant {
   PROJECTION_EQUALS_SCAN,
   /** Once faults end, every keeper of a projection answers. */
   KEEPERS_RECOVER,
+  /** Without readers and projections, a keeper holds no read, no memory and no file. */
+  NOTHING_OUTLIVES_ITS_READ,
   /**
    * A recorded checkpoint has every row below its watermark with its number and verdict, and whole
    * unless it had expired. If the store has spoilt an object since, it may be refused instead.

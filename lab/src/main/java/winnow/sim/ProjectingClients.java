@@ -1,6 +1,9 @@
 package winnow.sim;
 
-import java.util.ArrayList;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -25,22 +29,16 @@ import winnow.base.row.Type;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.Ledger;
-import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.query.exec.Typing;
 import winnow.query.exec.vector.Vectors;
-import winnow.query.plan.Bindings;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
-import winnow.query.projection.GroupKeepers;
-import winnow.query.projection.GroupMessages;
 import winnow.query.projection.GroupServer;
 import winnow.query.projection.KeptAggregate;
 import winnow.query.projection.KeptLayout;
 import winnow.query.projection.Projections;
-import winnow.query.projection.WantedGroups;
-import winnow.query.read.Fragment;
 import winnow.rows.ingest.RowWrite;
 
 /**
@@ -52,22 +50,30 @@ final class ProjectingClients {
   private static final int EXPIRY_ODDS = 40;
   private static final int ZERO_ODDS = 1500;
   private static final int DIVIDEND = 1000;
-  private static final long CALL_MILLIS = 15_000;
-  private static final Expr PLACEMENT_GROUP = new Expr.Ref(4, Type.INT8);
+  private static final int GIVING_UP_ODDS = 8;
+  private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final List<String> ZONES = List.of("UTC", "America/New_York", "Asia/Kathmandu");
+  private static final List<String> HELD =
+      List.of("winnow.query.groups.open", "winnow.query.groups.bytes");
+  private static final Expr HOUR = new Expr.Ref(4, Type.TIMESTAMPTZ);
   private static final Expr AMOUNT = new Expr.Ref(5, Type.INT4);
 
   /**
-   * Of each placement group, or of all rows: how many there are, and the sum and the least of a
-   * value.
+   * Of each hour, or of all rows: how many there are, and the sum and the least of a value.
    *
    * @param divides whether the value is a quotient, which fails on an amount of 0
    */
-  private record Shape(Plan.Mode mode, boolean byPlacementGroup, boolean divides, int slices) {}
+  private record Shape(Plan.Mode mode, boolean byHour, boolean divides, int slices) {}
 
   private record Totals(long rows, long sum, long least) {
     Totals plus(Totals other) {
       return new Totals(rows + other.rows, sum + other.sum, Math.min(least, other.least));
     }
+  }
+
+  /** The groups that a reader wants: as a keeper is told, and as they are picked from a scan. */
+  private record Wanted(Expr onKeys, String zone, LongPredicate includes) {
+    static final Wanted ALL = new Wanted(Expr.Literal.TRUE, "UTC", _ -> true);
   }
 
   private static final List<Shape> SHAPES =
@@ -83,22 +89,23 @@ final class ProjectingClients {
   private final SplittableRandom random;
   private final Table table;
   private final List<Projections.Entry> projections;
-  private final int placementGroups;
+  private final int hours;
   private final boolean expires;
   private long nextId = 1;
+  private boolean areDropped;
 
   ProjectingClients(Requests requests) {
     this.world = requests.world();
     this.requests = requests;
     this.random = world.random().split();
-    placementGroups = random.nextBoolean() ? 7 : 3000;
+    hours = random.nextBoolean() ? 7 : 3000;
     expires = random.nextInt(4) > 0;
     List<Field> fields =
         List.of(
             new Field("id", Type.INT8, true),
             new Field("version", Type.INT8, true),
             new Field("cancelled", Type.BOOL, true),
-            new Field("lot", Type.INT8, true),
+            new Field("hour", Type.TIMESTAMPTZ, true),
             new Field("amount", Type.INT4, true));
     Map<String, String> options =
         Map.of(TableOption.VERSION_COLUMN.sqlName(), "1", TableOption.CANCEL_COLUMN.sqlName(), "2");
@@ -121,7 +128,7 @@ final class ProjectingClients {
             table.id(),
             shape.mode,
             List.of(),
-            shape.byPlacementGroup ? List.of(PLACEMENT_GROUP) : List.of(),
+            shape.byHour ? List.of(HOUR) : List.of(),
             List.of(
                 Typing.aggregate("count"),
                 Typing.aggregate("sum", value),
@@ -132,12 +139,13 @@ final class ProjectingClients {
   /** Starts a process's keeper. */
   void keepOn(Host host, Ledger ledger, Services services) {
     Map<Long, List<Projections.Entry>> all = Map.of(table.id(), projections);
+    ((CompositeMeterRegistry) host.meters()).add(new SimpleMeterRegistry());
     GroupServer.start(
         host,
         ledger,
         services.reads(),
         services.workspace(),
-        () -> ledger.state().index() >= table.id() ? all : Map.of(),
+        () -> ledger.state().index() >= table.id() && !areDropped ? all : Map.of(),
         Stream::empty);
   }
 
@@ -149,7 +157,7 @@ final class ProjectingClients {
             column(count, () -> random.nextBoolean() ? nextId++ : knownId()),
             column(count, () -> random.nextInt(5)),
             column(count, () -> random.nextInt(8) == 0 ? 1 : 0),
-            column(count, () -> random.nextInt(placementGroups)),
+            column(count, () -> random.nextInt(hours) * HOUR_MICROS),
             column(count, () -> random.nextInt(ZERO_ODDS) == 0 ? 0 : random.nextInt(1, 20)));
     RowWrite write =
         new RowWrite(
@@ -187,10 +195,27 @@ final class ProjectingClients {
     int id = random.nextInt(SHAPES.size());
     int rank = random.nextInt(12) == 0 ? random.nextInt(3) : 0;
     long back = random.nextInt(3) == 0 ? random.nextInt(500) : 0;
-    var _ = read(node, id, rank, back);
+    Wanted wanted = SHAPES.get(id).byHour && random.nextBoolean() ? someDays() : Wanted.ALL;
+    var _ = read(node, id, rank, back, wanted, random.nextInt(GIVING_UP_ODDS) == 0);
   }
 
-  private CompletableFuture<?> read(SimNode node, int id, int rank, long back) {
+  /** The hours before or from some date, which depends on the reader's zone. */
+  private Wanted someDays() {
+    String zone = ZONES.get(random.nextInt(ZONES.size()));
+    long day = random.nextInt(hours / 24 + 1);
+    boolean isBefore = random.nextBoolean();
+    Expr date = Typing.cast(new Expr.Ref(0, Type.TIMESTAMPTZ), Type.DATE);
+    return new Wanted(
+        Typing.call(isBefore ? "<" : ">=", List.of(date, Expr.Literal.of(day, Type.DATE))),
+        zone,
+        micros -> {
+          Instant time = Instant.ofEpochMilli(micros / 1000);
+          return time.atZone(ZoneId.of(zone)).toLocalDate().toEpochDay() < day == isBefore;
+        });
+  }
+
+  private CompletableFuture<?> read(
+      SimNode node, int id, int rank, long back, Wanted wanted, boolean givesUp) {
     Host host = node.host();
     Services data = requests.on(node);
     Shape shape = SHAPES.get(id);
@@ -200,95 +225,54 @@ final class ProjectingClients {
         .thenCompose(
             state -> {
               long watermark = Math.max(0, state.watermark() - back);
-              CompletableFuture<List<Batch>> kept =
-                  ask(host, state, watermark, projections.get(id), rank, 0, new ArrayList<>());
+              KeeperReader reader =
+                  new KeeperReader(
+                      host,
+                      state,
+                      watermark,
+                      projections.get(id),
+                      rank,
+                      wanted.onKeys,
+                      wanted.zone);
+              CompletableFuture<List<Batch>> kept = reader.read();
+              if (givesUp) {
+                host.loop("reader").after(random.nextInt(1 << random.nextInt(7)), reader::close);
+              }
               CompletableFuture<List<Batch>> rows = data.reads().readAll(state, watermark, scan);
               return requests.observe(
                   "projection of " + shape.mode,
                   node,
                   kept.thenCombine(rows, List::of),
-                  both -> check(shape, watermark, both.getFirst(), both.getLast()));
+                  both -> check(shape, wanted, watermark, both.getFirst(), both.getLast()));
             });
   }
 
-  /** Adds the groups of each slice from this one on. */
-  static CompletableFuture<List<Batch>> ask(
-      Host host,
-      LedgerState state,
-      long watermark,
-      Projections.Entry projection,
-      int rank,
-      int slice,
-      List<Batch> groups) {
-    if (slice == projection.slices()) {
-      return CompletableFuture.completedFuture(groups);
-    }
-    KeptLayout layout = projection.layout();
-    List<Integer> keepers =
-        GroupKeepers.of(state.cluster(), layout.shown().table(), slice, projection.slices());
-    int keeper = keepers.isEmpty() ? 1 : keepers.get(rank % keepers.size());
-    GroupMessages.Open open =
-        new GroupMessages.Open(
-            GroupKeepers.nameOf(layout, slice, projection.slices(), state),
-            WantedGroups.ALL.inSlice(slice, projection.slices()),
-            Expr.Literal.TRUE,
-            Fragment.of(
-                new Plan.Input(0, layout.types()),
-                new Bindings(Bindings.NONE.arguments(), watermark, "UTC", 0, 0, Map.of())),
-            16 << 10,
-            0);
-    return host.network()
-        .call(keeper, open, CALL_MILLIS)
-        .thenCompose(
-            opened -> {
-              groups.addAll(opened.rows());
-              return fetch(host, keeper, opened, 0, groups);
-            })
-        .thenCompose(_ -> ask(host, state, watermark, projection, rank, slice + 1, groups));
-  }
-
-  private static CompletableFuture<Boolean> fetch(
-      Host host, int keeper, GroupMessages.Opened read, int page, List<Batch> groups) {
-    long[] ends = read.pageEnds();
-    if (page == ends.length) {
-      host.network().send(keeper, new GroupMessages.Close(read.read()));
-      return CompletableFuture.completedFuture(true);
-    }
-    return host.network()
-        .call(
-            keeper,
-            new GroupMessages.Fetch(read.read(), page == 0 ? 0 : ends[page - 1], ends[page]),
-            CALL_MILLIS)
-        .thenCompose(
-            fetched -> {
-              groups.addAll(fetched.rows());
-              return fetch(host, keeper, read, page + 1, groups);
-            });
-  }
-
-  private static void check(Shape shape, long watermark, List<Batch> groups, List<Batch> rows) {
+  private static void check(
+      Shape shape, Wanted wanted, long watermark, List<Batch> groups, List<Batch> rows) {
     Map<Long, Totals> expected = new TreeMap<>();
     forEachRow(
         rows,
         row -> {
+          if (!wanted.includes.test(row[0])) {
+            return;
+          }
           Invariant.PROJECTION_EQUALS_SCAN.check(
               !shape.divides || row[1] != 0, () -> shape + " hid an error at " + watermark);
           long value = shape.divides ? DIVIDEND / row[1] : row[1];
-          expected.merge(
-              shape.byPlacementGroup ? row[0] : 0, new Totals(1, value, value), Totals::plus);
+          expected.merge(shape.byHour ? row[0] : 0, new Totals(1, value, value), Totals::plus);
         });
     Map<Long, Totals> kept = new HashMap<>();
-    // A stored row of the latest has its placement group, its least, and then its count and sum.
+    // A stored row of the latest has its hour, its least, and then its count and sum.
     forEachRow(
         groups,
         row -> {
-          long[] rest = Arrays.copyOfRange(row, shape.byPlacementGroup ? 2 : 1, row.length);
+          long[] rest = Arrays.copyOfRange(row, shape.byHour ? 2 : 1, row.length);
           Totals totals =
               shape.mode == Plan.Mode.LATEST
                   ? new Totals(rest[1], rest[2], rest[0])
                   : new Totals(rest[0], rest[1], rest[2]);
-          if (shape.byPlacementGroup || totals.rows != 0) {
-            kept.merge(shape.byPlacementGroup ? row[1] : 0, totals, Totals::plus);
+          if (shape.byHour || totals.rows != 0) {
+            kept.merge(shape.byHour ? row[1] : 0, totals, Totals::plus);
           }
         });
     Invariant.PROJECTION_EQUALS_SCAN.check(
@@ -306,8 +290,7 @@ final class ProjectingClients {
 
   /** Runs can be computed again, so any number of nodes may lose them. */
   void harmKeeper(SimNode node) {
-    List<String> files =
-        node.disk().names().stream().filter(name -> name.startsWith("groups/")).toList();
+    List<String> files = filesOf(node);
     if (files.isEmpty()) {
       return;
     }
@@ -328,13 +311,41 @@ final class ProjectingClients {
   String unanswered() {
     for (int id = 0; id < SHAPES.size(); id++) {
       for (int rank = 0; rank < 3 && !SHAPES.get(id).divides; rank++) {
-        CompletableFuture<?> answer = read(world.nodes().getFirst(), id, rank, 0);
-        world.runUntil(answer::isDone, 2 * CALL_MILLIS);
+        CompletableFuture<?> answer =
+            read(world.nodes().getFirst(), id, rank, 0, Wanted.ALL, false);
+        world.runUntil(answer::isDone, 2 * KeeperReader.CALL_MILLIS);
         if (answer.isCompletedExceptionally()) {
           return "keeper " + rank + " of " + SHAPES.get(id) + ": " + answer.exceptionNow();
         }
       }
     }
     return "";
+  }
+
+  /** Has all keepers give the projections up. A run that a read still holds then stays behind. */
+  void drop() {
+    areDropped = true;
+  }
+
+  /** Says what some keeper still holds, or nothing. */
+  String leftOver() {
+    for (SimNode node : world.nodes()) {
+      for (String meter : HELD) {
+        double value = node.host().meters().get(meter).gauge().value();
+        if (value != 0) {
+          return node + " has " + value + " of " + meter;
+        }
+      }
+      List<String> files = filesOf(node);
+      long bytes = requests.on(node).workspace().workingBytes();
+      if (!files.isEmpty() || bytes > 0) {
+        return node + " has " + bytes + " bytes reserved, and the files " + files;
+      }
+    }
+    return "";
+  }
+
+  private static List<String> filesOf(SimNode node) {
+    return node.disk().names().stream().filter(name -> name.startsWith("groups/")).toList();
   }
 }

@@ -216,6 +216,8 @@ public final class Simulation {
     }
     if (projecting != null) {
       await(projecting::unanswered, Invariant.KEEPERS_RECOVER);
+      projecting.drop();
+      await(projecting::leftOver, Invariant.NOTHING_OUTLIVES_ITS_READ);
     }
   }
 

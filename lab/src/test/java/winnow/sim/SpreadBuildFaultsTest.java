@@ -2,7 +2,6 @@ package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -69,9 +68,7 @@ class SpreadBuildFaultsTest {
       assertThat(run.world.nowMillis()).as("it is not made").isLessThan(endMillis);
       run.world.runFor(500);
       state = reader.ledger().state();
-      groups =
-          ProjectingClients.ask(
-              reader.host(), state, state.watermark(), projection, 0, 0, new ArrayList<>());
+      groups = KeeperReader.readAll(reader.host(), state, projection);
       run.world.runUntil(groups::isDone, PATIENCE_MILLIS);
     } while (groups.isCompletedExceptionally());
     CompletableFuture<List<Batch>> rows =

@@ -96,8 +96,7 @@ class StepMessagesTest {
       ScaleRun run, SimNode node, Projections.Entry projection, List<Long> errors) {
     LedgerState state = run.state();
     var _ =
-        ProjectingClients.ask(
-                node.host(), state, state.watermark(), projection, 0, 0, new ArrayList<>())
+        KeeperReader.readAll(node.host(), state, projection)
             .thenAccept(groups -> errors.add(rowsOf(groups) - state.watermark()));
   }
 

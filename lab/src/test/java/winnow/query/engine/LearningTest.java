@@ -121,6 +121,39 @@ class LearningTest {
   }
 
   @Test
+  void statementsThatTimeOutTeachNothing() throws Exception {
+    startWithRows();
+    // Only the part beside the aggregate is slow.
+    String report =
+        "SELECT feed, count(*), (SELECT max(md5(repeat(i::text, 50000))) FROM generate_series(1, 1000000) i) FROM fills GROUP BY 1";
+    execute(db, "SET statement_timeout = '300ms'");
+    for (int tries = 0; tries < 6; tries++) {
+      assertThat(answer(db, report)).containsExactly("error 57014");
+    }
+    execute(db, "RESET statement_timeout");
+    teach(LearningTest::ofMember);
+    assertThat(rows(db, LEARNT)).containsExactly("member|");
+  }
+
+  @Test
+  void anAggregateOfCostlyRowsIsNotLearntAndItsSampleEnds() throws Exception {
+    startWithRows();
+    // Each query computes few rows, and a projection would compute all.
+    pester(
+        db,
+        i ->
+            "SELECT count(*) FILTER (WHERE md5(repeat(member, 1000000)) LIKE 'a%%') FROM fills WHERE quantity = %d AND symbol = 'S%d' AND member = 'M%d' AND feed = %d"
+                .formatted(i, i % 7, i % 13, i % 5));
+    String turns = "SELECT value FROM sys.meters WHERE name = 'winnow.read.turns'";
+    long start = System.nanoTime();
+    for (int idle = 0; idle < 10; idle = number(db, turns) == 0 ? idle + 1 : 0) {
+      assertThat(System.nanoTime() - start).isLessThan(PATIENCE_NANOS);
+      Pause.millis(50);
+    }
+    assertThat(rows(db, LEARNT)).isEmpty();
+  }
+
+  @Test
   void whatVariesBecomesAKeyAndTheRestStaysACondition() throws Exception {
     startWithRows();
     teach(

@@ -80,9 +80,7 @@ class ReturningKeepersTest {
             loop,
             (_, _) -> {
               CompletableFuture<GroupMessages.Opened> opened = new CompletableFuture<>();
-              loop.after(
-                  millis,
-                  () -> opened.complete(new GroupMessages.Opened(List.of(), 0, new long[0])));
+              loop.after(millis, () -> opened.complete(GroupMessages.Opened.of(List.of())));
               return opened;
             });
   }
@@ -100,12 +98,13 @@ class ReturningKeepersTest {
 
   private long millisOfRace() {
     Fragment page = Fragment.of(new Plan.Input(0, List.of()), Bindings.NONE);
-    var open = new GroupMessages.Open("groups", WantedGroups.ALL, Expr.Literal.TRUE, page, 0, 0);
+    var open =
+        new GroupMessages.Open("groups", WantedGroups.ALL, Expr.Literal.TRUE, page, 0, 0, 0, 0, 1);
     long start = world.nowMillis();
     var notes = new KeeperRace.Notes();
-    var race = KeeperRace.start(calls, calls.keepersOf(TABLE, 0, 1), open, notes);
+    var race = new KeeperRace(calls, calls.keepersOf(TABLE, 0, 1), open, notes).winner();
     world.runUntil(race::isDone, 2 * COLD_MILLIS);
-    assertThat(notes.asked()).contains(warm.getFirst());
+    assertThat(notes.asked).contains(warm.getFirst());
     return world.nowMillis() - start;
   }
 }

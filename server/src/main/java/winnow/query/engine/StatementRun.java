@@ -66,6 +66,11 @@ final class StatementRun implements Batches {
     try {
       batch = closed ? null : ticket.times().during(QueryTimes.Phase.COMPUTING, this::pull);
       return batch;
+    } catch (WinnowException failure) {
+      if (failure.state().equals(SqlState.CANCELED)) {
+        ticket.noteCanceled();
+      }
+      throw failure;
     } finally {
       if (batch == null) {
         close();

@@ -1,6 +1,8 @@
 package winnow.query.exec;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -30,6 +32,8 @@ public final class Workspace {
   private final long shareBytes;
   private final SpillFolder folder;
   private final QueryResources resources;
+  private final MemoryPool pool;
+  private final List<Scratch> caches = new CopyOnWriteArrayList<>();
   private LongFunction<@Nullable Stamp> stamps = _ -> null;
 
   private volatile WinnerSource winners = WinnerSource.NONE;
@@ -64,7 +68,7 @@ public final class Workspace {
       LongSupplier clock) {
     this.heapBytes = heapBytes;
     shareBytes = settings.getLong(Setting.EXEC_MEMORY_BYTES, HeapShare.QUERIES.of(heapBytes));
-    MemoryPool pool =
+    pool =
         new MemoryPool(
             settings.getLong(Setting.EXEC_MEMORY_BYTES, Math.max(shareBytes, LARGEST_ROW_BYTES)));
     this.folder = folder;
@@ -117,6 +121,19 @@ public final class Workspace {
   /** The same for its coordinator, which has the query's catalog. */
   public Execution open(Bindings bindings, @Nullable KnownNames names) {
     return new Execution(new CallContext(bindings, stamps, names), scratch(), winners);
+  }
+
+  /** For a cache that lasts as long as the node. */
+  public Scratch scratchOfCache() {
+    Scratch scratch = scratch();
+    caches.add(scratch);
+    return scratch;
+  }
+
+  /** What is reserved, apart from caches. */
+  public long workingBytes() {
+    return pool.usedBytes()
+        - caches.stream().mapToLong(cache -> Math.ceilDiv(cache.heldBytes(), 1024) * 1024).sum();
   }
 
   /** For work that computes no expression, such as planning. */

@@ -168,7 +168,8 @@ public final class IndexRead {
   private @Nullable List<IndexedGroup> groups(Plan page, Reservation memory) {
     WantedGroups wanted =
         new GroupPositions(projection.layout()).wanted(values, Long.MIN_VALUE, Long.MAX_VALUE);
-    try (KeptRows rows = new KeptRows(query, new KeptRows.Asked(projection, at(0), wanted, page))) {
+    try (KeptRows rows =
+        new KeptRows(query, new KeptRows.Asked(projection, at(0), wanted, page, 1))) {
       if (!rows.open() || rows.storedRows() > MOST_GROUPS) {
         return null;
       }

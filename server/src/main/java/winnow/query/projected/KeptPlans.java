@@ -41,6 +41,9 @@ public final class KeptPlans {
   /** A stored row is merged, hashed and perhaps sent, and by few nodes. */
   private static final int ROWS_SCANNED_PER_STORED_ROW = 4;
 
+  /** A keeper that fills a gap makes and sorts all of its own groups, however few the query has. */
+  private static final int ROWS_SCANNED_PER_GAP_ROW = 16;
+
   /** Sizes are known only to keepers, so this goes by how many keys a read ranges over. */
   private static final Comparator<Choice> CHEAPEST_FIRST =
       Comparator.comparingDouble((Choice choice) -> choice.match.edgeLength())
@@ -148,8 +151,14 @@ public final class KeptPlans {
     if (match == null || !isSteady(match.groups())) {
       return null;
     }
+    WantedGroups wanted = wanted(match);
     KeptRows.Asked groups =
-        new KeptRows.Asked(projection, match.onKeys(), wanted(match), match.groups());
+        new KeptRows.Asked(
+            projection,
+            match.onKeys(),
+            wanted,
+            match.groups(),
+            rollsUp(one, match) && !isLookup(wanted) ? ROWS_SCANNED_PER_GAP_ROW : 1);
     return isLookup(groups) || KeySearch.keysOf(one.scan) == null
         ? new Choice(one, match, groups)
         : null;
@@ -190,7 +199,16 @@ public final class KeptPlans {
   }
 
   static boolean isLookup(KeptRows.Asked asked) {
-    return asked.wanted().leadingValues() > 0 && asked.wanted().leadingValues() <= FEW_KEYS;
+    return isLookup(asked.wanted());
+  }
+
+  private static boolean isLookup(WantedGroups wanted) {
+    return wanted.leadingValues() > 0 && wanted.leadingValues() <= FEW_KEYS;
+  }
+
+  /** Whether the query's own scan would make fewer groups than the projection has. */
+  private static boolean rollsUp(Found one, ProjectionMatch match) {
+    return match.regroups() && !one.asked.keys().containsAll(match.shownKeys());
   }
 
   private Plan replace(Plan plan) {
@@ -317,8 +335,7 @@ public final class KeptPlans {
 
   private boolean isScanCheaper(Choice choice, long storedRows) {
     return storedRows > MANY_STORED_ROWS
-        && choice.match.regroups()
-        && !choice.aggregate.asked.keys().containsAll(choice.match.shownKeys())
+        && rollsUp(choice.aggregate, choice.match)
         && query.plan(0, choice.aggregate.scan).rows() < ROWS_SCANNED_PER_STORED_ROW * storedRows;
   }
 }

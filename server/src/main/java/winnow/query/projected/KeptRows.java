@@ -14,9 +14,7 @@ import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.catalog.View;
 import winnow.query.coordination.QueryAttempt;
 import winnow.query.coordination.Rereadable;
-import winnow.query.exec.memory.Reservation;
 import winnow.query.exec.vector.Streams;
-import winnow.query.exec.vector.Vectors;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.projection.GroupKeepers;
@@ -39,30 +37,34 @@ import winnow.query.sql.PlanText;
 public final class KeptRows implements Rereadable {
   private static final int FIRST_PAGES_AHEAD = 4;
   private static final int MAX_PAGES_AHEAD = 8;
-  private static final long PAGE_BYTES = 2 << 20;
+
   private static final long STORED_ROWS_PER_PAGE = 12_000;
 
   /**
    * What is read.
    *
-   * @param onKeys with {@code wanted} and {@code page}, as in {@link GroupMessages.Open}
+   * @param onKeys with {@code wanted}, {@code page} and {@code gapCost}, as in {@link
+   *     GroupMessages.Open}
    */
-  record Asked(Projections.Entry view, Expr onKeys, WantedGroups wanted, Plan page) {
+  record Asked(Projections.Entry view, Expr onKeys, WantedGroups wanted, Plan page, int gapCost) {
     Asked with(Plan otherPage) {
-      return new Asked(view, onKeys, wanted, otherPage);
+      return new Asked(view, onKeys, wanted, otherPage, gapCost);
     }
   }
 
   private final QueryAttempt query;
   private final Asked asked;
-  private final Reservation memory;
+
   private final List<SliceRead> slices = new ArrayList<>(1);
 
   /** Those with pages left, in the order in which they give one. */
   private final ArrayDeque<SliceRead> paging = new ArrayDeque<>(0);
 
   private final List<WantedGroups> missing = new ArrayList<>(0);
-  private Batches rows = Batches.of(List.of());
+
+  /** The rows that are here. */
+  private final ArrayDeque<Batches> arrived = new ArrayDeque<>(1);
+
   private int pagesAhead = FIRST_PAGES_AHEAD;
   private int pages;
   private boolean started;
@@ -72,7 +74,6 @@ public final class KeptRows implements Rereadable {
   KeptRows(QueryAttempt query, Asked asked) {
     this.query = query;
     this.asked = asked;
-    memory = query.execution().scratch().reserve();
   }
 
   @Override
@@ -124,35 +125,42 @@ public final class KeptRows implements Rereadable {
         slices.add(
             new SliceRead(
                 calls,
+                query.execution(),
                 table,
                 part,
-                left -> new GroupMessages.Open(name, left, asked.onKeys, page, roomBytes, since)));
+                left ->
+                    new GroupMessages.Open(
+                        name,
+                        left,
+                        asked.onKeys,
+                        page,
+                        roomBytes,
+                        since,
+                        0,
+                        query.execution().scratch().id(),
+                        asked.gapCost)));
       }
-      List<Batch> first = query.ticket().times().during(QueryTimes.Phase.HOLDERS, this::firstRows);
-      if (first == null) {
+      if (!query.ticket().times().during(QueryTimes.Phase.HOLDERS, this::takeFirstRows)) {
         whyComputed = "since no node keeps the groups at this watermark";
-        slices.forEach(SliceRead::close);
-        paging.clear();
+        close();
         return false;
       }
-      hold(first);
       return true;
     }
   }
 
-  private @Nullable List<Batch> firstRows() {
-    List<Batch> first = new ArrayList<>();
+  private boolean takeFirstRows() {
     for (SliceRead slice : slices) {
-      List<Batch> own = slice.open();
+      Batches own = slice.open();
       if (own == null) {
-        return null;
+        return false;
       }
-      first.addAll(own);
+      arrived.add(own);
       if (slice.pagesLeft() > 0) {
         paging.add(slice);
       }
     }
-    return first;
+    return true;
   }
 
   /** Whether it could not be opened only because its keepers are making it. */
@@ -176,24 +184,27 @@ public final class KeptRows implements Rereadable {
     if (!started && !openSlices()) {
       missing.add(asked.wanted);
     }
-    Batch batch;
-    while ((batch = rows.next()) == null && !(paging.isEmpty() && missing.isEmpty())) {
-      if (paging.isEmpty()) {
+    while (!arrived.isEmpty() || !paging.isEmpty() || !missing.isEmpty()) {
+      if (!arrived.isEmpty()) {
+        Batch batch = arrived.element().next();
+        if (batch != null) {
+          return batch;
+        }
+        arrived.remove().close();
+      } else if (paging.isEmpty()) {
         computeMissing();
       } else {
         fetch();
       }
     }
-    if (batch == null) {
-      close();
-    }
-    return batch;
+    close();
+    return null;
   }
 
   private void fetch() {
     askAhead();
     SliceRead slice = paging.remove();
-    List<Batch> page = query.ticket().times().during(QueryTimes.Phase.HOLDERS, slice::take);
+    Batches page = query.ticket().times().during(QueryTimes.Phase.HOLDERS, slice::take);
     if (page == null) {
       missing.add(slice.left());
       return;
@@ -201,39 +212,21 @@ public final class KeptRows implements Rereadable {
       paging.add(slice);
     }
     pages++;
-    hold(page);
+    arrived.add(page);
   }
 
   /** More pages are asked for as more are taken, and all slices get their share. */
   private void askAhead() {
-    int ahead = pagesAhead();
-    boolean lacksNext = paging.element().pagesAhead() == 0;
-    memory.require((lacksNext ? ++ahead : ahead) * PAGE_BYTES, "a page of groups");
-    if (lacksNext) {
-      paging.element().askAhead();
-    }
+    paging.element().askNext();
+    int ahead = paging.stream().mapToInt(SliceRead::pagesAhead).sum();
     for (int each = 1; each <= pagesAhead; each++) {
       for (SliceRead slice : paging) {
-        if (slice.pagesAhead() < Math.min(each, slice.pagesLeft())
-            && (each == 1 || ahead < pagesAhead)
-            && memory.tryResizeIfPlenty((ahead + 1) * PAGE_BYTES)) {
-          slice.askAhead();
+        if (slice.pagesAhead() < each && (each == 1 || ahead < pagesAhead) && slice.tryAskAhead()) {
           ahead++;
         }
       }
     }
     pagesAhead = Math.min(MAX_PAGES_AHEAD, 2 * pagesAhead);
-  }
-
-  private int pagesAhead() {
-    return paging.stream().mapToInt(SliceRead::pagesAhead).sum();
-  }
-
-  private void hold(List<Batch> page) {
-    memory.require(
-        pagesAhead() * PAGE_BYTES + page.stream().mapToLong(Vectors::heapBytes).sum(),
-        "a page of groups");
-    rows = Batches.of(page);
   }
 
   private void computeMissing() {
@@ -248,7 +241,7 @@ public final class KeptRows implements Rereadable {
     Batches wanted =
         Streams.flatMap(
             groups, batch -> Batches.of(parts.stream().map(part -> part.select(batch)).toList()));
-    rows = query.execution().run(asked.page, _ -> wanted);
+    arrived.add(query.execution().run(asked.page, _ -> wanted));
   }
 
   /** The lines of EXPLAIN. */
@@ -295,8 +288,7 @@ public final class KeptRows implements Rereadable {
     slices.forEach(SliceRead::close);
     paging.clear();
     missing.clear();
-    memory.close();
-    rows.close();
-    rows = Batches.of(List.of());
+    arrived.forEach(Batches::close);
+    arrived.clear();
   }
 }

@@ -36,7 +36,10 @@ final class Lessons {
     }
     String role = query.context().settings().getOrDefault("current_user", "");
     String zone = ZoneId.of(query.zone()).normalized().getId();
-    learning.note(new LearningMessages.Asked(asked, zone, role), statement, isServed);
+    LearningMessages.Asked lesson = new LearningMessages.Asked(asked, zone, role);
+    if (learning.note(lesson, statement, isServed)) {
+      query.ticket().onCancel(() -> learning.retract(lesson));
+    }
   }
 
   /** Its casts to that type would serve no live query. */

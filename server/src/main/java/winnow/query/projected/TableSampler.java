@@ -14,8 +14,10 @@ import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
+import winnow.query.coordination.PagedRows;
 import winnow.query.coordination.QueryAttempt;
 import winnow.query.coordination.QueryContext;
 import winnow.query.coordination.QueryServices;
@@ -31,8 +33,10 @@ import winnow.query.projection.KeptLayout;
 import winnow.query.projection.learn.Candidate;
 import winnow.query.projection.learn.Estimate;
 import winnow.query.projection.learn.Sampler;
+import winnow.query.read.Fragment;
 import winnow.query.read.ReadPiece;
 import winnow.query.read.ReadPlan;
+import winnow.query.read.ScanCoordinator;
 import winnow.query.rewrite.Plans;
 import winnow.query.schedule.Priority;
 import winnow.query.schedule.WorkKind;
@@ -54,11 +58,18 @@ public final class TableSampler implements Sampler {
 
   private static final int WIDE_GROUPS = 256;
 
+  /**
+   * So many rows are read first, one lot after another, to find wide groups before there are many.
+   */
+  private static final List<Integer> PROBED_ROWS = List.of(2, 32, 512);
+
   private final QueryServices shared;
+  private final SampleLimit limit;
   private final long leastRows;
 
   public TableSampler(Host host, QueryServices shared) {
     this.shared = shared;
+    limit = new SampleLimit(host);
     leastRows = host.settings().getLong(Setting.LEARN_LEAST_ROWS);
   }
 
@@ -101,7 +112,7 @@ public final class TableSampler implements Sampler {
     return scan.rows() + (long) ROWS_PER_EXTENT * scan.parts().size() < leastRows;
   }
 
-  private static Estimate sample(QueryAttempt query, KeptAggregate stored, Table table) {
+  private Estimate sample(QueryAttempt query, KeptAggregate stored, Table table) {
     KeptAggregate counted =
         new KeptAggregate(
             stored.table(),
@@ -113,9 +124,12 @@ public final class TableSampler implements Sampler {
     Plan states = whole.as(Plan.Phase.PARTIAL, whole.input());
     ReadPlan all = query.plan(0, (Plan.Scan) whole.input());
     ReadPlan runs = runsOf(all);
-    Batches partial = query.remote(query.fragment(states, List.of()), runs);
-    Plan.Input rows =
-        query.input(states.types(), Streams.map(partial, TableSampler::requireNarrow));
+    Fragment fragment = query.fragment(states, List.of());
+    if (states.types().stream().anyMatch(type -> type.form() != Type.Form.LONG)) {
+      PROBED_ROWS.forEach(
+          count -> Streams.drain(read(query, fragment, first(count, runs)), _ -> {}));
+    }
+    Plan.Input rows = query.input(states.types(), read(query, fragment, runs));
     Groups groups = new Groups(stored.keys().size());
     Streams.drain(query.run(whole.as(Plan.Phase.FINAL, rows)), groups::add);
     return new Estimate(
@@ -127,6 +141,26 @@ public final class TableSampler implements Sampler {
         groups.ofTwo,
         groups.bytes / Math.max(1, groups.count),
         groups.values.stream().map(values -> (long) values.size()).toList());
+  }
+
+  private Batches read(QueryAttempt query, Fragment fragment, ReadPlan rows) {
+    ScanCoordinator read = shared.reads().open(rows, fragment);
+    return Streams.map(
+        new PagedRows(read, query.execution().scratch(), limit.watch(read)),
+        TableSampler::requireNarrow);
+  }
+
+  private static ReadPlan first(int count, ReadPlan rows) {
+    return rows.with(
+        rows.parts().stream()
+            .limit(1)
+            .map(
+                part -> {
+                  int start = part.piece().start();
+                  return new ReadPlan.Part(
+                      part.piece().within(start, start + count), part.holders());
+                })
+            .toList());
   }
 
   private static Batch requireNarrow(Batch groups) {

@@ -201,6 +201,7 @@ final class GroupKeeping {
     try {
       slice.stack.drop();
     } finally {
+      slice.dropped.raise();
       slice.release();
     }
   }

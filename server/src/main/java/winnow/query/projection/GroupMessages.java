@@ -1,12 +1,14 @@
 package winnow.query.projection;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
 import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
 
 /** What a coordinator asks of a node that keeps an aggregate's groups. */
@@ -14,7 +16,34 @@ public final class GroupMessages {
   /** The state with which a keeper refuses to open what it is making, or about to. */
   static final SqlState BEING_MADE = SqlState.WRONG_STATE;
 
+  /** The same for groups that it will not have for this reader, however often it is asked. */
+  static final SqlState NOT_KEPT = new SqlState("55006");
+
+  /** A page's rows take no more, unless those of one group do. */
+  public static final long PAGE_BYTES = 2 << 20;
+
+  private static final Set<SqlState> OF_ONE_KEEPER =
+      Set.of(
+          BEING_MADE,
+          NOT_KEPT,
+          SqlState.UNAVAILABLE,
+          SqlState.CANCELED,
+          SqlState.OUT_OF_MEMORY,
+          SqlState.DISK_FULL,
+          SqlState.IO_ERROR,
+          SqlState.DATA_CORRUPTED);
+
   private GroupMessages() {}
+
+  /** Whether another keeper may succeed. Any other failure lies in the query or in the rows. */
+  static boolean isOfOneKeeper(SqlState failure) {
+    return OF_ONE_KEEPER.contains(failure);
+  }
+
+  /** Whether the same keeper may soon succeed. */
+  static boolean mayPass(SqlState failure) {
+    return failure.equals(BEING_MADE) || failure.equals(SqlState.UNAVAILABLE);
+  }
 
   /**
    * Starts a read. A keeper that cannot answer at this watermark refuses.
@@ -26,6 +55,9 @@ public final class GroupMessages {
    * @param roomBytes more rows do not come with the answer, so that the asker can make room first
    * @param unchangedSince unless it is 0, no winner from this number up to the watermark is in a
    *     group that passes {@code onKeys}
+   * @param read its id, which no other read has; 0 only from an earlier release
+   * @param query names the query's memory on its coordinator, if that is the keeper too
+   * @param gapCost for how many rows of the reader's own scan it would not have the keeper scan one
    */
   public record Open(
       String name,
@@ -33,8 +65,33 @@ public final class GroupMessages {
       Expr onKeys,
       Fragment page,
       int roomBytes,
-      long unchangedSince)
+      long unchangedSince,
+      long read,
+      long query,
+      int gapCost)
       implements Request<Opened> {
+    Open numbered(long id) {
+      return new Open(name, wanted, onKeys, page, roomBytes, unchangedSince, id, query, gapCost);
+    }
+
+    /** The same read of the stored rows as they are, with no long work for this reader. */
+    Open plain() {
+      Plan stored = page.plan();
+      while (!stored.children().isEmpty()) {
+        stored = stored.children().getFirst();
+      }
+      return new Open(
+          name,
+          wanted,
+          onKeys,
+          page.part(stored),
+          roomBytes,
+          unchangedSince,
+          read,
+          query,
+          Integer.MAX_VALUE);
+    }
+
     @Override
     public Lane lane() {
       return Lane.BULK;
@@ -46,10 +103,22 @@ public final class GroupMessages {
    *
    * @param pageEnds the position at which each page ends; none if the rows are here
    */
-  public record Opened(List<Batch> rows, long read, long[] pageEnds) {}
+  public record Opened(List<Batch> rows, long[] pageEnds) {
+    public static Opened of(List<Batch> rows) {
+      return new Opened(rows, new long[0]);
+    }
 
-  /** Asks for the groups at positions {@code [from, to)}. */
-  public record Fetch(long read, long from, long to) implements Request<Fetched> {
+    public boolean hasPages() {
+      return pageEnds.length > 0;
+    }
+  }
+
+  /**
+   * Asks for the groups at positions {@code [from, to)}.
+   *
+   * @param roomBytes what the asker has reserved; {@link #PAGE_BYTES} at least
+   */
+  public record Fetch(long read, long from, long to, long roomBytes) implements Request<Fetched> {
     @Override
     public Lane lane() {
       return Lane.BULK;
@@ -61,8 +130,23 @@ public final class GroupMessages {
     }
   }
 
-  public record Fetched(List<Batch> rows) {}
+  /**
+   * The rows of the first of those groups.
+   *
+   * @param restFrom the position at which they end; 0 if they are of all
+   * @param neededBytes unless it is 0 there are no rows, since the first group's take so much
+   */
+  public record Fetched(List<Batch> rows, long restFrom, long neededBytes) {}
 
+  /** A keeper says this again and again while it does long work that the reader has asked for. */
+  public record Busy(long read) implements Message {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Ends a read, however far it has come. */
   public record Close(long read) implements Message {
     @Override
     public Lane lane() {

@@ -1,57 +1,40 @@
 package winnow.query.projection;
 
 import io.micrometer.core.instrument.Counter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.MemoryPool;
 import winnow.base.host.Network;
 import winnow.base.host.Setting;
-import winnow.base.row.Batch;
+import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.query.exec.Execution;
 import winnow.query.exec.Workspace;
-import winnow.query.exec.memory.QueryTask;
-import winnow.query.exec.vector.Streams;
-import winnow.query.exec.vector.Vectors;
-import winnow.query.plan.Bindings;
-import winnow.query.plan.Expr;
-import winnow.query.plan.Plan;
 import winnow.query.read.ReadService;
+import winnow.query.schedule.WorkKind;
 
 /** A node's part in keeping projections: it answers coordinators and other keepers. */
 public final class GroupServer {
-  /** A read that is not used for so long is closed. Its coordinator can open another. */
-  private static final long IDLE_MILLIS = 60_000;
-
   private static final long LEDGER_WAIT_MILLIS = 2000;
   private static final long JOBS_LOOK_MILLIS = 2000;
   private static final int GAPS_AT_ONCE = 4;
 
-  /** So many pages are read one after another in less time than it takes to ask for each. */
-  private static final int PAGES_AT_ONCE = 8;
+  /** A gap of so few rows is filled in about the time that a scan takes to start. */
+  private static final long SHORT_GAP_ROWS = 1 << 15;
 
   /**
    * A new row of {@code latest} costs as much as the scan of one row, or of hundreds if it amends
    * one. A gap is computed for each reader, so it is taken to cost at least this.
    */
   private static final int ROWS_SCANNED_PER_ROW_BEHIND = 16;
-
-  private record OpenRead(
-      KeptLayout layout, RunStack.Pinned pinned, GroupMessages.Open asked, long[] ranges) {}
-
-  private record Used(OpenRead read, long millis) {}
 
   private final Keeper keeper;
   private final KeeperSteps steps;
@@ -61,10 +44,7 @@ public final class GroupServer {
   private final Counter searched;
   private final Counter filled;
   private final Counter unchanged;
-  private final Map<Long, Used> reads = new TreeMap<>();
-
-  /** It starts at random, so that no read of an earlier process is taken for one of these. */
-  private long lastRead;
+  private final ServedReads reads;
 
   private GroupServer(Keeper keeper, Supplier<Map<Long, List<Projections.Entry>>> projections) {
     this.keeper = keeper;
@@ -75,7 +55,11 @@ public final class GroupServer {
     searched = keeper.host().meters().counter("winnow.query.groups.tops");
     filled = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "gap");
     unchanged = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "spared");
-    lastRead = keeper.host().random().nextLong();
+    keeper
+        .host()
+        .meters()
+        .gauge("winnow.query.groups.bytes", keeper.folder(), RunFolder::heldBytes);
+    reads = new ServedReads(keeper);
   }
 
   /**
@@ -107,8 +91,8 @@ public final class GroupServer {
                 host.settings().getInt(Setting.PROJECTION_RUN_ROWS)),
             projections);
     Network network = host.network();
-    network.serve(GroupMessages.Open.class, loop, (_, open) -> server.open(open));
-    network.serve(GroupMessages.Fetch.class, loop, (_, fetch) -> server.fetch(fetch));
+    network.serve(GroupMessages.Open.class, loop, server::open);
+    network.serve(GroupMessages.Fetch.class, loop, (_, fetch) -> server.reads.fetch(fetch));
     network.serve(GroupMessages.Copy.class, loop, (_, copy) -> server.give(copy));
     BuildJobs jobs = new BuildJobs(server.keeper, projections);
     network.serve(GroupMessages.Make.class, loop, (_, make) -> jobs.answer(make));
@@ -120,8 +104,7 @@ public final class GroupServer {
             CompletableFuture.completedFuture(
                 new GroupMessages.Measured(
                     Stream.concat(server.keeping.describe().stream(), unplanned.get()).toList())));
-    network.listen(GroupMessages.Close.class, loop, (_, close) -> server.close(close.read()));
-    loop.every(IDLE_MILLIS, server::closeIdle);
+    network.listen(GroupMessages.Close.class, loop, (_, close) -> server.reads.close(close.read()));
     server.keeping.start();
   }
 
@@ -137,6 +120,10 @@ public final class GroupServer {
     return new WinnowException(SqlState.UNAVAILABLE, reason);
   }
 
+  private static WinnowException notKept(String reason) {
+    return new WinnowException(GroupMessages.NOT_KEPT, reason);
+  }
+
   private CompletableFuture<GroupMessages.Copied> give(GroupMessages.Copy copy) {
     return keeper
         .ledger()
@@ -144,50 +131,47 @@ public final class GroupServer {
         .thenComposeAsync(_ -> RunGiving.answer(keeper, find(copy.name()), copy), keeper.loop());
   }
 
-  private CompletableFuture<GroupMessages.Opened> open(GroupMessages.Open open) {
-    Bindings bindings = open.page().bindings();
+  private CompletableFuture<GroupMessages.Opened> open(int from, GroupMessages.Open open) {
     WantedGroups wanted = open.wanted();
-    if (wanted == null) {
+    if (wanted == null || open.read() == 0) {
       throw refusal("this node keeps no groups for an earlier release");
-    } else if (keeper.ledger().state().watermark() < bindings.watermark()) {
+    }
+    return reads.open(from, open, read -> begin(read, wanted));
+  }
+
+  private CompletableFuture<GroupMessages.Opened> begin(ServedRead read, WantedGroups wanted) {
+    long watermark = read.watermark();
+    if (read.stop.isRaised()) {
+      throw Effort.canceled();
+    } else if (keeper.ledger().state().watermark() < watermark) {
       return keeper
           .ledger()
-          .await(state -> state.watermark() >= bindings.watermark(), LEDGER_WAIT_MILLIS)
-          .thenComposeAsync(_ -> open(open), keeper.loop());
+          .await(state -> state.watermark() >= watermark, LEDGER_WAIT_MILLIS)
+          .thenComposeAsync(_ -> begin(read, wanted), keeper.loop());
     }
-    KeptSlice slice = keeping.find(open.name());
+    KeptSlice slice = keeping.find(read.asked.name());
     if (slice == null) {
       throw new WinnowException(
           GroupMessages.BEING_MADE, "this node has not taken up those groups");
     }
-    return pin(slice, bindings, open.onKeys(), open.unchangedSince())
+    return pin(slice, read)
         .thenCompose(
-            pinned ->
-                keeper
-                    .work()
-                    .submit(
-                        KeeperWork.Sort.PAGE,
-                        bindings,
-                        slice.layout,
-                        execution -> {
-                          opened.increment();
-                          long[] ranges = wanted.ranges(pinned.runs());
-                          return begin(new OpenRead(slice.layout, pinned, open, ranges), execution);
-                        })
-                    .thenCompose(answer -> answer)
-                    .whenComplete((_, _) -> pinned.close()));
+            pinned -> {
+              opened.increment();
+              return read.begin(slice.layout, pinned, wanted, searched::increment);
+            });
   }
 
-  /** Runs that add up to the groups which pass a condition, at exactly the reader's watermark. */
-  private CompletableFuture<RunStack.Pinned> pin(
-      KeptSlice slice, Bindings reader, Expr onKeys, long unchangedSince) {
+  /** Runs that add up to the groups which pass the reader's condition, at exactly its watermark. */
+  private CompletableFuture<RunStack.Pinned> pin(KeptSlice slice, ServedRead read) {
+    long unchangedSince = read.asked.unchangedSince();
     LedgerState state = keeper.ledger().state();
-    long watermark = reader.watermark();
+    long watermark = read.watermark();
     slice.askedMillis = keeper.nowMillis();
     if (!slice.isMade()) {
       throw slice.error() == null
           ? new WinnowException(GroupMessages.BEING_MADE, "these groups are still being made")
-          : refusal("these groups cannot be made");
+          : notKept("these groups cannot be made");
     }
     if (unchangedSince > 0) {
       RunStack.Pinned kept = slice.stack.pin(watermark);
@@ -201,7 +185,7 @@ public final class GroupServer {
     boolean isThere = slice.startsRight(state, watermark) && slice.stack.end() >= watermark;
     if (isThere || slice.error() != null) {
       steps.noteRead(slice, watermark);
-      return pinAsItIs(slice, reader, onKeys);
+      return pinAsItIs(slice, read);
     } else if (!slice.isNear(watermark)) {
       throw new WinnowException(GroupMessages.BEING_MADE, "these groups are catching up");
     } else if (slice.startAt(state, watermark) != slice.startAt(state, state.watermark())
@@ -209,16 +193,15 @@ public final class GroupServer {
       throw refusal("these groups are too far from that watermark");
     }
     steps.noteRead(slice, watermark);
-    CompletableFuture<Boolean> reached = slice.await(watermark);
+    CompletableFuture<Boolean> reached = slice.await(watermark, read.stop);
     steps.advance(false);
-    return reached.thenCompose(_ -> pinAsItIs(slice, reader, onKeys));
+    return reached.thenCompose(_ -> pinAsItIs(slice, read));
   }
 
   /** The rows after the last run that ends in time become a run for this reader alone. */
-  private CompletableFuture<RunStack.Pinned> pinAsItIs(
-      KeptSlice slice, Bindings reader, Expr onKeys) {
+  private CompletableFuture<RunStack.Pinned> pinAsItIs(KeptSlice slice, ServedRead read) {
     LedgerState state = keeper.ledger().state();
-    long watermark = reader.watermark();
+    long watermark = read.watermark();
     long start = slice.startAt(state, watermark);
     RunStack.Pinned kept = slice.stack.pin(watermark);
     boolean startsRight = !kept.runs().isEmpty() && kept.runs().getFirst().span().from() == start;
@@ -226,11 +209,11 @@ public final class GroupServer {
       return CompletableFuture.completedFuture(kept);
     } else if (!startsRight || !isWorthFilling(slice, state, kept.watermark(), watermark)) {
       kept.close();
-      throw refusal("the groups at this watermark are not kept");
+      throw watermark > slice.stack.end()
+          ? refusal("these groups are behind")
+          : notKept("the groups at this watermark are not kept");
     }
-    filled.increment();
-    LongStep step = new LongStep(keeper, slice, state, KeeperWork.Sort.PAGE, reader);
-    return gaps.run(slice, () -> step.gap(kept.watermark(), watermark, onKeys))
+    return fill(slice, read, state, kept.watermark())
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -240,99 +223,36 @@ public final class GroupServer {
         .thenApply(kept::with);
   }
 
+  /** Readers of one kind and priority share the places for gaps equally with those of another. */
+  private CompletableFuture<GroupRun> fill(
+      KeptSlice slice, ServedRead read, LedgerState state, long from) {
+    GroupMessages.Open asked = read.asked;
+    long to = read.watermark();
+    WorkKind kind = asked.page().kind().over(to - from);
+    KeeperWork.Job job =
+        new KeeperWork.Job(KeeperWork.Sort.GAP, asked.page().bindings(), kind, read.stop);
+    LongStep step = new LongStep(keeper, slice, state, job, read);
+    boolean isShort = to - from <= SHORT_GAP_ROWS;
+    CompletableFuture<Boolean> pays =
+        isShort || asked.gapCost() <= 1
+            ? CompletableFuture.completedFuture(true)
+            : step.isShortGap(from, to, asked.onKeys(), SHORT_GAP_ROWS, asked.gapCost());
+    return pays.thenCompose(
+        isWorthIt -> {
+          if (!isWorthIt) {
+            throw notKept("the reader's own scan costs less than the groups at this watermark");
+          } else if (!isShort) {
+            read.noteCostly();
+          }
+          filled.increment();
+          return gaps.run(kind, read.stop, () -> step.gap(from, to, asked.onKeys()));
+        });
+  }
+
   /** A keeper that is behind for a reason of its own leaves the reader to another. */
   private static boolean isWorthFilling(KeptSlice slice, LedgerState state, long from, long to) {
     SqlState error = slice.error();
     return (to <= slice.stack.end() || (error != null && KeptSlice.isOfARow(error)))
         && !slice.isSlowerThanScan(to - from, ROWS_SCANNED_PER_ROW_BEHIND, state);
-  }
-
-  /** On a thread for pages. */
-  private CompletableFuture<GroupMessages.Opened> begin(OpenRead read, Execution execution) {
-    Plan plan = read.asked.page().plan();
-    Batch top =
-        keeper.folder().tops().find(read.layout, read.pinned.runs(), read.ranges, plan, execution);
-    if (top == null) {
-      return beginPages(read, execution);
-    }
-    searched.increment();
-    List<Batch> rows = Streams.all(execution.run(plan, _ -> Streams.of(top)));
-    return rows.stream().mapToLong(Vectors::heapBytes).sum() <= read.asked.roomBytes()
-        ? CompletableFuture.completedFuture(new GroupMessages.Opened(rows, 0, new long[0]))
-        : beginPages(
-            new OpenRead(read.layout, read.pinned, read.asked, GroupPositions.rangesOf(top)),
-            execution);
-  }
-
-  private CompletableFuture<GroupMessages.Opened> beginPages(OpenRead read, Execution execution) {
-    long[] ends = GroupRun.pageEnds(read.pinned.runs(), read.ranges);
-    List<Batch> rows = ends.length <= PAGES_AT_ONCE ? allIfFew(read, ends, execution) : null;
-    if (rows != null) {
-      return CompletableFuture.completedFuture(new GroupMessages.Opened(rows, 0, new long[0]));
-    }
-    return keeper
-        .loop()
-        .submit(
-            () -> {
-              read.pinned.runs().forEach(GroupRun::retain);
-              reads.put(++lastRead, new Used(read, keeper.nowMillis()));
-              return new GroupMessages.Opened(List.of(), lastRead, ends);
-            });
-  }
-
-  /** Null if the asker has no room for them. */
-  private static @Nullable List<Batch> allIfFew(OpenRead read, long[] ends, Execution execution) {
-    List<Batch> rows = new ArrayList<>();
-    long bytes = 0;
-    for (int page = 0; page < ends.length && bytes <= read.asked.roomBytes(); page++) {
-      long[] ranges =
-          GroupPositions.within(read.ranges, page == 0 ? 0 : ends[page - 1], ends[page]);
-      for (Batch batch : QueryTask.footprint().holding(() -> page(read, ranges, execution))) {
-        rows.add(batch);
-        bytes += Vectors.heapBytes(batch);
-      }
-    }
-    return bytes <= read.asked.roomBytes() ? rows : null;
-  }
-
-  private CompletableFuture<GroupMessages.Fetched> fetch(GroupMessages.Fetch fetch) {
-    Used used =
-        reads.computeIfPresent(fetch.read(), (_, last) -> new Used(last.read, keeper.nowMillis()));
-    if (used == null) {
-      throw refusal("the read of kept groups has been closed");
-    }
-    OpenRead read = used.read;
-    long[] ranges = GroupPositions.within(read.ranges, fetch.from(), fetch.to());
-    read.pinned.runs().forEach(GroupRun::retain);
-    return keeper
-        .work()
-        .submit(
-            KeeperWork.Sort.PAGE,
-            read.asked.page().bindings(),
-            read.layout,
-            execution -> new GroupMessages.Fetched(page(read, ranges, execution)))
-        .whenComplete((_, _) -> read.pinned.close());
-  }
-
-  private static List<Batch> page(OpenRead read, long[] ranges, Execution execution) {
-    Batch merged = new GroupMerge(read.layout, execution).read(read.pinned.runs(), ranges);
-    return Streams.all(execution.run(read.asked.page().plan(), _ -> Streams.of(merged)));
-  }
-
-  private void close(long id) {
-    Used used = reads.remove(id);
-    if (used != null) {
-      used.read.pinned.close();
-    }
-  }
-
-  private void closeIdle() {
-    Map.copyOf(reads)
-        .forEach(
-            (id, used) -> {
-              if (keeper.nowMillis() - used.millis >= IDLE_MILLIS) {
-                close(id);
-              }
-            });
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Hedge;
 import winnow.base.host.Host;
@@ -47,6 +48,13 @@ public final class KeeperCalls {
 
   final Host host;
   final Loop loop;
+
+  /** Those that this node has open, by their ids. */
+  final Map<Long, RemoteRead> reads = new ConcurrentHashMap<>();
+
+  /** It starts at random, so that no other process gives a read the same id. */
+  private final AtomicLong lastRead;
+
   private final Ledger ledger;
   private final Hedge hedge = new Hedge();
   private final MemoryPool firstPages;
@@ -68,6 +76,20 @@ public final class KeeperCalls {
     this.ledger = ledger;
     loop = host.lightLoop("keepers");
     firstPages = new MemoryPool(HeapShare.READ_PAGES.of(host) / 2);
+    lastRead = new AtomicLong(host.random().nextLong() >>> 2);
+    host.network()
+        .listen(GroupMessages.Busy.class, Runnable::run, (_, busy) -> noteBusy(busy.read()));
+  }
+
+  private void noteBusy(long id) {
+    RemoteRead read = reads.get(id);
+    if (read != null) {
+      read.noteBusy();
+    }
+  }
+
+  long nextRead() {
+    return lastRead.incrementAndGet();
   }
 
   private static <V> Cache<Long, V> newCache() {
@@ -166,12 +188,5 @@ public final class KeeperCalls {
 
   public long nowMillis() {
     return host.nowMillis();
-  }
-
-  /** Ends a read that has pages left. */
-  void end(int keeper, GroupMessages.Opened read) {
-    if (read.pageEnds().length > 0) {
-      host.network().send(keeper, new GroupMessages.Close(read.read()));
-    }
   }
 }

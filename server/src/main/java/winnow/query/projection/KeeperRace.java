@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,54 +15,70 @@ import winnow.base.row.WinnowException;
 
 /**
  * Opens a read at the first of a slice's keepers that can. The next is asked as soon as one refuses
- * or fails, and also when one is late. The reader's thread makes the first call, and the rest is
+ * or fails, and also when one is late without being {@link RemoteRead#isBusy busy}. An error that
+ * any keeper would meet ends the race. The reader's thread makes the first call, and the rest is
  * done on a light loop.
  */
 final class KeeperRace {
-  record Winner(int keeper, GroupMessages.Opened opened) {}
+  /** While one keeper is late, those whose refusals can pass are asked again so many times. */
+  private static final int MOST_RETRIES = 2;
 
-  /** The nodes that were asked, and the states with which any refused. Safe from any thread. */
-  record Notes(Set<Integer> asked, Set<SqlState> refusals) {
-    Notes() {
-      this(ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
-    }
+  /** Each retry comes so many times as long after the race's start as the refusal before it. */
+  private static final int RETRY_SPACING = 3;
+
+  /** What the races of one slice's read have met. Safe from any thread. */
+  static final class Notes {
+    final Set<Integer> asked = ConcurrentHashMap.newKeySet();
+    final Set<SqlState> refusals = ConcurrentHashMap.newKeySet();
+
+    /**
+     * Whether a keeper that was busy with the reader's work has failed or fallen silent. That work
+     * may be the cause, so others are asked only for their stored rows.
+     */
+    volatile boolean hasLostWork;
   }
+
+  private record Retry(int keeper, long dueMillis) {}
 
   private final KeeperCalls calls;
   private final GroupMessages.Open open;
   private final Notes notes;
-  private final CompletableFuture<@Nullable Winner> result = new CompletableFuture<>();
+  private final CompletableFuture<@Nullable RemoteRead> result = new CompletableFuture<>();
   private final ArrayDeque<Integer> unasked;
-  private final List<Integer> refused = new ArrayList<>(0);
+  private final ArrayDeque<Retry> retries = new ArrayDeque<>(0);
 
-  /** In the order in which they were made. */
-  private final Map<Integer, CompletableFuture<?>> pending = new LinkedHashMap<>(4);
+  /** All of its reads, and those that it still waits for, in the order in which they were made. */
+  private final List<RemoteRead> made = new ArrayList<>(1);
 
+  private final List<RemoteRead> pending = new ArrayList<>(1);
   private final long startMillis;
   private Loop.@Nullable Timer timer;
 
-  private KeeperRace(
-      KeeperCalls calls, List<Integer> keepers, GroupMessages.Open open, Notes notes) {
+  /**
+   * @param open is given an id for each keeper
+   */
+  KeeperRace(KeeperCalls calls, List<Integer> keepers, GroupMessages.Open open, Notes notes) {
     this.calls = calls;
     this.open = open;
     this.notes = notes;
     unasked = new ArrayDeque<>(keepers);
     startMillis = calls.nowMillis();
+    askNext();
   }
 
-  /**
-   * Gives null if every keeper refuses, fails or seems to be gone. Completing it with null gives
-   * the race up.
-   */
-  static CompletableFuture<@Nullable Winner> start(
-      KeeperCalls calls, List<Integer> keepers, GroupMessages.Open open, Notes notes) {
-    KeeperRace race = new KeeperRace(calls, keepers, open, notes);
-    race.askNext();
-    return race.result;
+  /** The read that is open, which is the caller's to close. Null if no keeper gives one. */
+  CompletableFuture<@Nullable RemoteRead> winner() {
+    return result;
+  }
+
+  /** Closes all of its reads, also one that has won. */
+  synchronized void giveUp() {
+    finish(null);
+    made.forEach(RemoteRead::close);
   }
 
   private synchronized void askNext() {
-    Integer keeper = result.isDone() ? null : unasked.poll();
+    Integer keeper = unasked.poll();
     if (keeper == null) {
       if (pending.isEmpty()) {
         finish(null);
@@ -72,44 +86,63 @@ final class KeeperRace {
       return;
     }
     notes.asked.add(keeper);
-    CompletableFuture<GroupMessages.Opened> call =
-        calls.host.network().call(keeper, open, KeeperCalls.CALL_TIMEOUT_MILLIS);
-    pending.put(keeper, call);
+    if (made.stream().anyMatch(RemoteRead::wasBusy)) {
+      notes.hasLostWork = true;
+    }
+    boolean isPlain = notes.hasLostWork;
+    RemoteRead read =
+        new RemoteRead(
+            calls, keeper, (isPlain ? open.plain() : open).numbered(calls.nextRead()), isPlain);
+    made.add(read);
+    pending.add(read);
     lookAfter(calls.waitMillis());
-    var _ = call.whenCompleteAsync((opened, failure) -> take(keeper, opened, failure), calls.loop);
+    var _ = read.opened.whenCompleteAsync((_, failure) -> take(read, failure), calls.loop);
   }
 
-  private synchronized void take(
-      int keeper, GroupMessages.@Nullable Opened opened, @Nullable Throwable failure) {
-    if (opened == null) {
-      notes.refusals.add(WinnowException.of(requireNonNull(failure)).state());
-      if (pending.remove(keeper) != null) {
-        refused.add(keeper);
+  private synchronized void take(RemoteRead read, @Nullable Throwable failure) {
+    if (result.isDone()) {
+      return;
+    } else if (failure == null) {
+      calls.noteAnswer(calls.nowMillis() - startMillis);
+      read.noteAnswer();
+      pending.stream()
+          .takeWhile(earlier -> earlier != read)
+          .forEach(earlier -> calls.noteOutrun(earlier.keeper, earlier.opened));
+      finish(read);
+      return;
+    }
+    SqlState state = WinnowException.of(requireNonNull(failure)).state();
+    notes.refusals.add(state);
+    if (!GroupMessages.isOfOneKeeper(state)) {
+      finish(null);
+    } else if (pending.remove(read)) {
+      if (GroupMessages.mayPass(state)
+          && !read.wasBusy()
+          && made.stream().filter(one -> one.keeper == read.keeper).count() <= MOST_RETRIES) {
+        long tookMillis = calls.nowMillis() - startMillis;
+        retries.add(new Retry(read.keeper, startMillis + RETRY_SPACING * tookMillis));
+      }
+      if (pending.stream().noneMatch(RemoteRead::isBusy)) {
         askNext();
       }
-    } else if (finish(new Winner(keeper, opened))) {
-      calls.noteAnswer(calls.nowMillis() - startMillis);
-      pending.entrySet().stream()
-          .takeWhile(call -> call.getKey() != keeper)
-          .forEach(call -> calls.noteOutrun(call.getKey(), call.getValue()));
-    } else {
-      calls.end(keeper, opened);
     }
   }
 
-  /** While one is late, those that refused may have caught up, and are asked again. */
   private synchronized void look() {
     if (result.isDone()) {
       return;
     }
-    pending.keySet().removeIf(keeper -> !calls.seemsUp(keeper));
-    if (unasked.isEmpty() && !pending.isEmpty()) {
-      unasked.addAll(refused);
-      refused.clear();
+    pending.removeIf(read -> !calls.seemsUp(read.keeper));
+    while (!pending.isEmpty()
+        && !retries.isEmpty()
+        && retries.element().dueMillis <= calls.nowMillis()) {
+      unasked.add(retries.remove().keeper);
     }
     lookAfter(KeeperCalls.LOOK_MILLIS);
     if (pending.isEmpty()
-        || (!unasked.isEmpty() && pending.keySet().stream().allMatch(calls::mayRace))) {
+        || (!unasked.isEmpty()
+            && pending.stream().noneMatch(RemoteRead::isBusy)
+            && pending.stream().allMatch(read -> calls.mayRace(read.keeper)))) {
       askNext();
     }
   }
@@ -119,9 +152,15 @@ final class KeeperRace {
     timer = calls.loop.after(millis, this::look);
   }
 
-  private boolean finish(@Nullable Winner winner) {
+  private void finish(@Nullable RemoteRead winner) {
     stopTimer();
-    return result.complete(winner);
+    if (result.complete(winner)) {
+      for (RemoteRead read : made) {
+        if (read != winner) {
+          read.close();
+        }
+      }
+    }
   }
 
   private void stopTimer() {

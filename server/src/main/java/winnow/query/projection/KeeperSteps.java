@@ -305,7 +305,8 @@ final class KeeperSteps {
             slice,
             state,
             isRead ? KeeperWork.Sort.STEP : KeeperWork.Sort.BUILD,
-            slice.bindings(Priority.NORMAL));
+            slice.bindings(Priority.NORMAL),
+            keeper.reads()::open);
     long start = slice.startAt(state, state.watermark());
     if (slice.layout.subtracts() && end > 0 && !isWorthAmending(slice, state)) {
       slice.startOver();
@@ -406,8 +407,11 @@ final class KeeperSteps {
         keeper
             .work()
             .submit(
-                isSmall ? KeeperWork.Sort.SMALL_MERGE : KeeperWork.Sort.MERGE,
-                slice.bindings(Priority.NORMAL),
+                new KeeperWork.Job(
+                    isSmall ? KeeperWork.Sort.SMALL_MERGE : KeeperWork.Sort.MERGE,
+                    slice.bindings(Priority.NORMAL),
+                    slice.layout,
+                    slice.dropped),
                 slice,
                 execution -> {
                   due.run(new GroupMerge(slice.layout, execution));

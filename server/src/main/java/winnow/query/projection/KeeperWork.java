@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import winnow.base.host.Host;
 import winnow.base.row.Batch;
+import winnow.base.row.Effort;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.QueryTask;
@@ -27,6 +28,8 @@ final class KeeperWork {
     /** What readers wait for. */
     STEP(6, false),
     PAGE(8, false),
+    LONG_PAGE(8, true),
+    GAP(4, true),
     BUILD(4, true),
     COPY(2, false),
     SMALL_MERGE(2, false),
@@ -40,6 +43,18 @@ final class KeeperWork {
     Sort(int mostThreads, boolean takesTurns) {
       this.mostThreads = mostThreads;
       this.takesTurns = takesTurns;
+    }
+  }
+
+  /**
+   * How a piece of work is run.
+   *
+   * @param owner as in {@link Places}
+   */
+  record Job(
+      Sort sort, Bindings bindings, Object owner, StopSignal stop, QueryTask.Overseer overseer) {
+    Job(Sort sort, Bindings bindings, Object owner, StopSignal stop) {
+      this(sort, bindings, owner, stop, _ -> sort.takesTurns);
     }
   }
 
@@ -62,28 +77,42 @@ final class KeeperWork {
     return Math.clamp(host.cores(), LEAST_THREADS, sort.mostThreads);
   }
 
+  boolean isAwaited(Sort sort) {
+    return Objects.requireNonNull(threads.get(sort)).isAwaited();
+  }
+
   /** Whatever the work has reserved in its execution is freed when it returns. */
-  <T> CompletableFuture<T> submit(
-      Sort sort, Bindings bindings, KeptLayout owner, Function<Execution, T> work) {
-    WorkKind kind = new WorkKind(Priority.of(bindings.settings()), sort.name().hashCode());
-    return Objects.requireNonNull(threads.get(sort))
-        .run(
-            owner,
-            () -> {
-              try (Execution execution = workspace.open(bindings);
-                  QueryTask task = new QueryTask(execution.scratch(), kind, _ -> sort.takesTurns)) {
-                return CompletableFuture.completedFuture(task.get(() -> work.apply(execution)));
-              }
-            });
+  <T> CompletableFuture<T> submit(Job job, Function<Execution, T> work) {
+    return Objects.requireNonNull(threads.get(job.sort))
+        .run(job.owner, job.stop, () -> CompletableFuture.completedFuture(run(job, work)));
+  }
+
+  private <T> T run(Job job, Function<Execution, T> work) {
+    WorkKind kind = new WorkKind(Priority.of(job.bindings.settings()), job.sort.name().hashCode());
+    Execution execution = workspace.open(job.bindings);
+    Runnable stop = execution.scratch()::stop;
+    job.stop.add(stop);
+    try (execution;
+        QueryTask task = new QueryTask(execution.scratch(), kind, job.overseer)) {
+      return task.get(
+          () -> {
+            Effort.check();
+            return work.apply(execution);
+          });
+    } finally {
+      job.stop.remove(stop);
+    }
   }
 
   /** The same for the upkeep of a slice, which is charged with the time. */
   <T> CompletableFuture<T> submit(
       Sort sort, Bindings bindings, KeptSlice slice, Function<Execution, T> work) {
+    return submit(new Job(sort, bindings, slice.layout, StopSignal.NEVER), slice, work);
+  }
+
+  <T> CompletableFuture<T> submit(Job job, KeptSlice slice, Function<Execution, T> work) {
     return submit(
-        sort,
-        bindings,
-        slice.layout,
+        job,
         execution -> {
           long startMicros = host.cpuMicros();
           try {
@@ -96,8 +125,8 @@ final class KeeperWork {
 
   /** Hands over each page once the last is dealt with, and closes the read. */
   static CompletableFuture<?> drain(
-      ScanCoordinator read, Function<List<Batch>, CompletableFuture<?>> take) {
-    return pull(read, take).whenComplete((_, _) -> read.close());
+      ScanCoordinator read, StopSignal stop, Function<List<Batch>, CompletableFuture<?>> take) {
+    return stop.during(pull(read, take), read::close).whenComplete((_, _) -> read.close());
   }
 
   private static CompletableFuture<Boolean> pull(

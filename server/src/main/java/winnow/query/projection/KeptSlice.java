@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.row.Batches;
+import winnow.base.row.Effort;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -69,6 +70,9 @@ final class KeptSlice {
   final int slices;
   final String name;
   final RunStack stack;
+
+  /** Is raised when this node gives it up. */
+  final StopSignal dropped = new StopSignal();
 
   /** In the order in which readers ask them. This node may no longer be one. */
   List<Integer> keepers = List.of();
@@ -229,9 +233,15 @@ final class KeptSlice {
   }
 
   /** Completes when it has this watermark, or there is no point in waiting any longer. */
-  CompletableFuture<Boolean> await(long watermark) {
-    waiters.add(new Waiter(watermark, keeper.nowMillis(), new CompletableFuture<>()));
-    return waiters.getLast().released;
+  CompletableFuture<Boolean> await(long watermark, StopSignal stop) {
+    Waiter waiter = new Waiter(watermark, keeper.nowMillis(), new CompletableFuture<>());
+    waiters.add(waiter);
+    return stop.during(
+        waiter.released,
+        () -> {
+          waiters.remove(waiter);
+          waiter.released.completeExceptionally(Effort.canceled());
+        });
   }
 
   /** The watermarks that readers wait for, and that no shared step under way reaches. */

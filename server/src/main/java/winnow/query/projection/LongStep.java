@@ -59,16 +59,12 @@ final class LongStep implements RunSorter.Threads {
   private final Keeper keeper;
   private final KeptSlice slice;
   private final LedgerState state;
+  private final KeeperWork.Job job;
   private final KeeperWork.Sort sort;
   private final Bindings bindings;
   private final Reads reads;
 
-  /** A reader's condition on the keys needs that reader's bindings, and so its zone. */
-  LongStep(
-      Keeper keeper, KeptSlice slice, LedgerState state, KeeperWork.Sort sort, Bindings bindings) {
-    this(keeper, slice, state, sort, bindings, keeper.reads()::open);
-  }
-
+  /** One for the slice's upkeep, which ends if this node gives the slice up. */
   LongStep(
       Keeper keeper,
       KeptSlice slice,
@@ -76,12 +72,23 @@ final class LongStep implements RunSorter.Threads {
       KeeperWork.Sort sort,
       Bindings bindings,
       Reads reads) {
-    this.reads = reads;
+    this(
+        keeper,
+        slice,
+        state,
+        new KeeperWork.Job(sort, bindings, slice.layout, slice.dropped),
+        reads);
+  }
+
+  /** A reader's condition on the keys needs that reader's bindings, and so its zone. */
+  LongStep(Keeper keeper, KeptSlice slice, LedgerState state, KeeperWork.Job job, Reads reads) {
     this.keeper = keeper;
     this.slice = slice;
     this.state = state;
-    this.sort = sort;
-    this.bindings = bindings;
+    this.job = job;
+    this.reads = reads;
+    sort = job.sort();
+    bindings = job.bindings();
   }
 
   /** For how many sequence numbers the rows, or their places, can be held at once. */
@@ -105,7 +112,12 @@ final class LongStep implements RunSorter.Threads {
 
   @Override
   public <T> CompletableFuture<T> submit(Function<Execution, T> work) {
-    return keeper.work().submit(sort, bindings, slice, work);
+    return keeper.work().submit(job, slice, work);
+  }
+
+  @Override
+  public StopSignal stop() {
+    return job.stop();
   }
 
   /** The one run between two watermarks. */
@@ -204,6 +216,23 @@ final class LongStep implements RunSorter.Threads {
     return bind().thenCompose(plan -> rowsOf((Plan.Scan) plan.input(), from, to));
   }
 
+  /**
+   * Whether a {@link #gap} has few rows, or under one in so many of all that pass the condition.
+   */
+  CompletableFuture<Boolean> isShortGap(long from, long to, Expr onKeys, long fewRows, int part) {
+    return fragment(slice.layout.stored().narrowed(onKeys))
+        .thenCompose(
+            states ->
+                rowsOf(states.scan(), from, to)
+                    .thenApply(rows -> Math.min(rows, to - from))
+                    .thenCompose(
+                        rows ->
+                            rows <= fewRows || rows > to / part
+                                ? CompletableFuture.completedFuture(rows <= fewRows)
+                                : rowsOf(states.scan(), 0, to)
+                                    .thenApply(all -> rows <= all / part)));
+  }
+
   /** 0 if they cannot be counted, which leaves the error to the run. */
   private CompletableFuture<Long> rowsOf(Plan.Scan scan, long from, long to) {
     return plan(from, to, scan).thenApply(ReadPlan::rows).exceptionally(_ -> 0L);
@@ -259,7 +288,7 @@ final class LongStep implements RunSorter.Threads {
     return plan(from, to, scan)
         .thenCompose(
             rows ->
-                KeeperWork.drain(reads.open(rows, Fragment.of(scan, bindings)), take)
+                KeeperWork.drain(reads.open(rows, Fragment.of(scan, bindings)), stop(), take)
                     .thenApply(_ -> countOf(rows)));
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import winnow.base.row.Effort;
 
 /**
  * Lets a few pieces of work be under way at once. The owner that has the fewest goes next, and one
@@ -33,21 +34,44 @@ final class Places {
 
   /** For work that all has one owner, and so starts in the order of arrival. */
   <T> CompletableFuture<T> run(Supplier<CompletableFuture<T>> work) {
-    return run(this, work);
+    return run(this, StopSignal.NEVER, work);
   }
 
-  /** Starts the work on its place's executor, and frees the place when the result is there. */
-  <T> CompletableFuture<T> run(Object owner, Supplier<CompletableFuture<T>> work) {
+  /**
+   * Starts the work on its place's executor, and frees the place when the result is there. If it is
+   * stopped while it waits, it fails at once.
+   */
+  <T> CompletableFuture<T> run(Object owner, StopSignal stop, Supplier<CompletableFuture<T>> work) {
+    if (stop.isRaised()) {
+      return CompletableFuture.failedFuture(Effort.canceled());
+    }
     CompletableFuture<Executor> turn = new CompletableFuture<>();
     synchronized (this) {
       waiting.computeIfAbsent(owner, _ -> new ArrayDeque<>()).add(turn);
     }
     admit();
-    return turn.thenCompose(
-        place ->
-            CompletableFuture.completedFuture(place)
-                .thenComposeAsync(_ -> work.get(), place)
-                .whenComplete((_, _) -> giveBack(owner, place)));
+    return (turn.isDone() ? turn : stop.during(turn, () -> withdraw(owner, turn)))
+        .thenCompose(
+            place ->
+                CompletableFuture.completedFuture(place)
+                    .thenComposeAsync(_ -> work.get(), place)
+                    .whenComplete((_, _) -> giveBack(owner, place)));
+  }
+
+  synchronized boolean isAwaited() {
+    return !waiting.isEmpty();
+  }
+
+  private void withdraw(Object owner, CompletableFuture<Executor> turn) {
+    synchronized (this) {
+      ArrayDeque<CompletableFuture<Executor>> line = waiting.get(owner);
+      if (line == null || !line.remove(turn)) {
+        return;
+      } else if (line.isEmpty()) {
+        waiting.remove(owner);
+      }
+    }
+    turn.completeExceptionally(Effort.canceled());
   }
 
   private void giveBack(Object owner, Executor place) {

@@ -48,6 +48,7 @@ public final class RunFolder {
   private final DiskClaim claim;
   private final AtomicLong serials;
   private final TopSearch tops;
+  private final long topsBytes;
   private final ReplacedRuns replaced = new ReplacedRuns();
 
   /** The memory is first for the runs' indexes, and then for their rows. */
@@ -59,9 +60,8 @@ public final class RunFolder {
             DiskRoom.Use.QUERIES,
             () ->
                 new WinnowException(SqlState.DISK_FULL, "there is no room on disk for the groups"));
-    tops =
-        new TopSearch(
-            require(memory.claim(0), memory.capacityBytes() / TOPS_PART, true).heldBytes());
+    topsBytes = require(memory.claim(0), memory.capacityBytes() / TOPS_PART, true).heldBytes();
+    tops = new TopSearch(topsBytes);
     deleteAll(DRAFT);
     serials =
         new AtomicLong(
@@ -88,6 +88,11 @@ public final class RunFolder {
 
   public void deleteAll(String name) {
     pathsOf(name).forEach(disk::delete);
+  }
+
+  /** What its runs and their indexes take of the memory. */
+  long heldBytes() {
+    return memory.usedBytes() - topsBytes;
   }
 
   public TopSearch tops() {

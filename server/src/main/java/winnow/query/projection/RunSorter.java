@@ -33,6 +33,8 @@ final class RunSorter implements AutoCloseable {
   /** Has a thread do some of its work. */
   interface Threads {
     <T> CompletableFuture<T> submit(Function<Execution, T> work);
+
+    StopSignal stop();
   }
 
   private record Held(Batch states, boolean negated) {}
@@ -70,6 +72,7 @@ final class RunSorter implements AutoCloseable {
   CompletableFuture<?> take(ScanCoordinator read, boolean negated) {
     return KeeperWork.drain(
         read,
+        threads.stop(),
         page -> {
           long bytes = page.stream().mapToLong(Vectors::plainBytes).sum();
           received += page.stream().mapToLong(Batch::rows).sum();

@@ -101,6 +101,7 @@ final class SharedStep implements AutoCloseable {
     }
     return KeeperWork.drain(
         keeper.reads().open(rows, Fragment.of(columns, Bindings.ofSettings(Fragment.STEP))),
+        StopSignal.NEVER,
         page -> {
           hold(page, into);
           return CompletableFuture.completedFuture(true);

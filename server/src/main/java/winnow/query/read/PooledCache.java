@@ -30,7 +30,7 @@ final class PooledCache<K, V> {
   PooledCache(Host host, Loop loop, Workspace workspace, Duration idle, ToLongFunction<V> bytes) {
     this.loop = loop;
     budgetBytes = workspace.memoryBytes() / POOL_PER_CACHE;
-    memory = workspace.scratch().reserve();
+    memory = workspace.scratchOfCache().reserve();
     entries =
         Caffeine.newBuilder()
             .executor(Runnable::run)

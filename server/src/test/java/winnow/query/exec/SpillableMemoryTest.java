@@ -85,6 +85,18 @@ class SpillableMemoryTest {
     assertThat(sorted.stream().mapToInt(Batch::rows).sum()).isEqualTo(500_001);
   }
 
+  @Test
+  void workThatTheFavouredQueryWaitsForSharesItsFavour(@TempDir Path folder) {
+    Workspace workspace = workspace(folder, 64);
+    try (Scratch coordinator = workspace.scratch();
+        Scratch keeper = workspace.scratch()) {
+      coordinator.reserve().require(38 << 20, "a join's table");
+      keeper.workFor(coordinator.id());
+      keeper.reserve().require(10 << 20, "computing values");
+      assertThat(keeper.heldBytes()).isEqualTo(10 << 20);
+    }
+  }
+
   private static Workspace workspace(Path folder, long shareMegabytes) {
     return new Workspace(
         new SpillFolder(new LocalDisk(folder), DiskRoom.unlimited()),

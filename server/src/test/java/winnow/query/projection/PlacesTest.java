@@ -16,6 +16,7 @@ class PlacesTest {
     var _ =
         places.run(
             owner,
+            StopSignal.NEVER,
             () -> {
               started.add(owner);
               return end;
@@ -36,5 +37,19 @@ class PlacesTest {
     assertThat(started).containsExactly("costly", "costly", "cheap", "cheap");
     first.complete(true);
     assertThat(started).endsWith("cheap", "costly");
+  }
+
+  @Test
+  void workThatIsStoppedLeavesTheQueueAtOnce() {
+    CompletableFuture<Boolean> first = offer("costly");
+    var _ = offer("costly");
+    StopSignal stop = new StopSignal();
+    CompletableFuture<Boolean> queued =
+        places.run("costly", stop, () -> CompletableFuture.completedFuture(started.add("stopped")));
+    stop.raise();
+    assertThat(queued).isCompletedExceptionally();
+    assertThat(places.isAwaited()).isFalse();
+    first.complete(true);
+    assertThat(started).doesNotContain("stopped");
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import java.util.EnumSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -49,6 +50,7 @@ public final class QueryResources {
   final long spillBytes;
   private final long shareBytes;
   final LongSupplier clock;
+  final AtomicLong lastScratch = new AtomicLong();
 
   /** The most that a query with a quick turn may hold. */
   final long quickBytes;
@@ -186,12 +188,12 @@ public final class QueryResources {
   /** Whether its query may use the upper part of the pool, which it then may until that ends. */
   boolean favours(Reservation asker) {
     Reservation other = favoured.compareAndExchange(null, asker);
-    return other == null || other.isOfSameQuery(asker);
+    return other == null || other.favourReaches(asker);
   }
 
   boolean isFavoured(Reservation asker) {
     Reservation holder = favoured.get();
-    return holder != null && holder.isOfSameQuery(asker);
+    return holder != null && holder.favourReaches(asker);
   }
 
   void endFavour(Reservation holder) {

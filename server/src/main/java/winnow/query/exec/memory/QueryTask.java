@@ -153,12 +153,23 @@ public final class QueryTask extends Effort implements AutoCloseable {
           WinnowException.await(
               rows.thenApply(_ -> false)
                   .completeOnTimeout(true, OVERDUE_MILLIS, TimeUnit.MILLISECONDS));
-      if (overdue && maySpill && resources.isShort()) {
-        spills.forEach(Runnable::run);
-        footprint.settle();
+      if (overdue && maySpill && spillIfShort()) {
         maySpill = false;
       }
     }
+  }
+
+  /**
+   * For a thread whose rows are overdue. If anyone waits for memory, the operators that it works
+   * for spill, and this is true.
+   */
+  public static boolean spillIfShort() {
+    if (current() instanceof QueryTask task && !task.spills.isEmpty() && task.resources.isShort()) {
+      task.spills.forEach(Runnable::run);
+      task.footprint.settle();
+      return true;
+    }
+    return false;
   }
 
   /** See {@link Ticket#needRoomFor}. It applies if this thread is a coordinator's. */

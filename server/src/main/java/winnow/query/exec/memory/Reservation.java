@@ -127,8 +127,8 @@ public final class Reservation implements AutoCloseable {
             && take(bytes, resources.favouredCeiling()));
   }
 
-  boolean isOfSameQuery(Reservation other) {
-    return owner == other.owner;
+  boolean favourReaches(Reservation asker) {
+    return asker.owner.sharesFavourOf(owner);
   }
 
   private boolean isBig(long bytes) {

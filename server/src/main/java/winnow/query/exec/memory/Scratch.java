@@ -14,10 +14,27 @@ public final class Scratch implements AutoCloseable {
 
   private final Set<Reservation> reservations = ConcurrentHashMap.newKeySet();
   private final Set<SpillFile> files = ConcurrentHashMap.newKeySet();
+  private final long id;
+  private volatile long servedId;
   private volatile boolean stopped;
 
   public Scratch(QueryResources resources) {
     this.resources = resources;
+    id = resources.lastScratch.incrementAndGet();
+  }
+
+  /** No other on this node has it. */
+  public long id() {
+    return id;
+  }
+
+  /** Says that another's query waits for this work, which so may use what that is favoured with. */
+  public void workFor(long otherId) {
+    servedId = otherId;
+  }
+
+  boolean sharesFavourOf(Scratch holder) {
+    return holder == this || holder.id == servedId;
   }
 
   public long heldBytes() {

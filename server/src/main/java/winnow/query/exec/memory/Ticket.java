@@ -61,6 +61,7 @@ public final class Ticket implements AutoCloseable {
   private Turnstile.@Nullable Place place;
   private @Nullable Supplier<Size> guess;
   private final List<Runnable> watches = new ArrayList<>(0);
+  private final List<Runnable> undoings = new ArrayList<>(0);
   private boolean mayStartOver;
   private boolean readsMuch;
   private boolean hasStartedOver;
@@ -104,6 +105,16 @@ public final class Ticket implements AutoCloseable {
    */
   public void watch(Runnable check) {
     watches.add(check);
+  }
+
+  /** Has something undone if the statement is cancelled, in this attempt or later. */
+  public void onCancel(Runnable undo) {
+    undoings.add(undo);
+  }
+
+  public void noteCanceled() {
+    undoings.forEach(Runnable::run);
+    undoings.clear();
   }
 
   boolean isWatched() {

@@ -86,7 +86,7 @@ record Demand(
         both,
         zone,
         later.role,
-        asks + later.asks,
+        Math.max(0, asks + later.asks),
         Stream.concat(later.recent.stream(), recent.stream())
             .distinct()
             .limit(MOST_RECENT)

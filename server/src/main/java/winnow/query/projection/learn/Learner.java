@@ -189,7 +189,9 @@ final class Learner {
           && review.unmade(state, now) + considering.size() < MOST_AT_ONCE) {
         due.remove(shape);
         Demand demand = demands.getIfPresent(shape);
-        if (demand != null && state.catalog().table(demand.rest().table()) != null) {
+        if (demand != null
+            && demand.asks() >= ASKS
+            && state.catalog().table(demand.rest().table()) != null) {
           safely(() -> consider(demand, now));
         }
       }

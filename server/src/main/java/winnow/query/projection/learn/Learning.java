@@ -115,15 +115,33 @@ public final class Learning {
    *
    * @param statement a number for its statement, whatever the constants
    * @param isServed whether a projection answers it
+   * @return whether it was counted
    */
-  public synchronized void note(Asked one, long statement, boolean isServed) {
+  public synchronized boolean note(Asked one, long statement, boolean isServed) {
     long bytes = ENTRY_BYTES + weightOf(one.aggregate());
-    if (wants(statement, isServed)
-        && bytes <= MOST_AGGREGATE_BYTES
-        && askedBytes + bytes <= MOST_TALLY_BYTES) {
-      ofStatement.merge(statement, 1, Integer::sum);
-      askedBytes += asked.merge(one, 1, Integer::sum) == 1 ? bytes : 0;
+    if (!wants(statement, isServed)
+        || bytes > MOST_AGGREGATE_BYTES
+        || askedBytes + bytes > MOST_TALLY_BYTES) {
+      return false;
     }
+    ofStatement.merge(statement, 1, Integer::sum);
+    count(one, 1);
+    return true;
+  }
+
+  /**
+   * Takes back one that was counted, since its statement was cancelled. It would otherwise get the
+   * work done that its timeout has stopped.
+   */
+  public synchronized void retract(Asked one) {
+    if (askedBytes <= 2 * MOST_TALLY_BYTES) {
+      count(one, -1);
+    }
+  }
+
+  private void count(Asked one, int times) {
+    askedBytes += asked.containsKey(one) ? 0 : ENTRY_BYTES + weightOf(one.aggregate());
+    asked.merge(one, times, Integer::sum);
   }
 
   /** Counts an aggregate that a projection answered. */

@@ -1,5 +1,7 @@
 package winnow.query.projection.learn;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +27,10 @@ final class ViewSlicing {
   private static final Set<String> NO_ROOM =
       Set.of(SqlState.DISK_FULL.code(), SqlState.OUT_OF_MEMORY.code());
 
-  /** A sample that fails so is read again. */
+  /** A sample that fails so is read again, up to so many times. */
   private static final Set<SqlState> PASSING = Set.of(SqlState.UNAVAILABLE, SqlState.OUT_OF_MEMORY);
+
+  private static final int MOST_RETRIES = 8;
 
   /** A lack of room that lasts so long is not a passing one. */
   private static final long CRAMPED_MILLIS = 600_000;
@@ -46,6 +50,8 @@ final class ViewSlicing {
 
   /** Those whose samples have been read, or are being read. */
   private final Set<Long> sampled = ConcurrentHashMap.newKeySet();
+
+  private final Multiset<Long> retried = ConcurrentHashMultiset.create();
 
   ViewSlicing(Ledger ledger, LearningBudget budget, Sampler sampler, TableRates rates) {
     this.budget = budget;
@@ -73,7 +79,9 @@ final class ViewSlicing {
       }
     }
     roomyMillis = next;
-    sampled.retainAll(views.stream().map(Projections.Entry::id).collect(Collectors.toSet()));
+    Set<Long> present = views.stream().map(Projections.Entry::id).collect(Collectors.toSet());
+    sampled.retainAll(present);
+    retried.retainAll(present);
   }
 
   /** One that was made so soon is given more only for its size. */
@@ -85,7 +93,9 @@ final class ViewSlicing {
             () -> sampler.estimate(same, List.of()), Thread::startVirtualThread)
         .whenComplete(
             (estimate, failure) -> {
-              if (failure != null && PASSING.contains(WinnowException.of(failure).state())) {
+              if (failure != null
+                  && PASSING.contains(WinnowException.of(failure).state())
+                  && retried.add(view.id(), 1) < MOST_RETRIES) {
                 sampled.remove(view.id());
               } else if (estimate != null) {
                 slice(
