@@ -1,0 +1,20 @@
+# Tests that failed by chance
+
+**Found by** three failed full checks, and by a reviewer (a model) who ran the suite on crowded cores. In these the test was wrong, and not the product.
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| `SoleVoterCopyTest` | A port was taken just after a kill, in 2 of 6 runs. | `ProcessCluster` took a process with one thread left for dead. That thread still held its sockets and locks. | It waits for a zombie. |
+| `OracleTest` | A statement timeout while its tables were loaded | PostgreSQL's limit of 1 s also covered an `ANALYZE` of the tables that other tests had left. | Only generated queries have that limit. Tables are analyzed by name, and each test has its own database. |
+| `StorageStatementTest` | Two listings of a bucket differed after `RESET STORAGE`. The message was cut short, so the cause is from reading. | A checkpoint that is under way goes on to its end. No node can call back a request to a bucket. | It allows that one, but lists at once and looks for twice as long. Checkpoints that went on would add ten. |
+| `KeptDifferencesTest` | A file's name changed between two listings. | Its extent closed after 2 s without rows. On a slow machine that came before the resends, whose own extent was too small to be frozen until the restart. | It fills one extent of a fixed size, and lists the files once the nodes are dead. |
+| `UnreachableRowsTest`, `UnreachableKeysTest` | Readers, and the start of seven nodes, ran into their limits. | Too few cores | The limits stay, and they [run alone](../steady-checks.md). |
+
+These races were found by reading, and were never seen to strike:
+
+| Test | Race | Fix |
+|---|---|---|
+| `StorageStatementTest`, `SinkTest`, `NodeFiles` | A file of a running node vanished between its listing and its reading. | `LiveFiles` looks for it under its new name. |
+| `KeepersTest` | It took a draft for a file that must stay. | Drafts are left out. |
+| `RetireNodeTest` | It damaged the copies of a segment that a holder might not have yet. | It waits for them. |
+| `UnknownTimesTest` | It slept while the stamps followed the clock. | It waits until rows of another table show that they have. |
