@@ -245,6 +245,30 @@ class KafkaMessagesTest {
     await("SELECT count(*) FROM ruled_rejected WHERE error LIKE '%encrypt or transform%'", "3");
   }
 
+  @Test
+  void aRuleOrAReferenceThatChangesNoValueRejectsNothing() throws Exception {
+    Map<String, Object> forPii =
+        Map.of("kind", "TRANSFORM", "mode", "WRITEREAD", "type", "ENCRYPT", "tags", List.of("PII"));
+    String tagged = "{\"properties\":{\"amount\":{\"confluent:tags\":[\"PII\"]}}}";
+    registry.register(50, "JSON", tagged);
+    registry.register(51, "JSON", "{}", 50);
+    for (int id : List.of(52, 53, 54)) {
+      registry.register(id, "JSON", id == 54 ? tagged : "{}");
+    }
+    for (int id = 50; id <= 53; id++) {
+      registry.set(id, "ruleSet", Map.of("domainRules", List.of(forPii)));
+    }
+    registry.set(52, "metadata", Map.of("tags", Map.of("$.amount", List.of("PII"))));
+    registry.set(54, "ruleSet", Map.of("domainRules", List.of(forPii), "enableAt", "NONE"));
+    registry.register(55, "JSON", "{}", 98);
+    subscribe("untouched", 1, registryOptions);
+    for (int id = 50; id <= 55; id++) {
+      send("untouched", 0, framed(id, ("{\"id\":" + id + ",\"amount\":1}").getBytes(UTF_8)));
+    }
+    await("SELECT count(*), min(id) FROM untouched", "3|53");
+    await("SELECT count(*) FROM untouched_rejected WHERE error LIKE '%encrypt or transform%'", "3");
+  }
+
   private static void awaitStatus(String name, String part) throws Exception {
     KafkaTest.await(
         () -> {

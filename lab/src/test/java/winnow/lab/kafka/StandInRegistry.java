@@ -78,7 +78,11 @@ final class StandInRegistry implements AutoCloseable {
 
   void addRule(int id, String phase, String kind, String mode, String type) {
     Map<String, String> rule = Map.of("name", "r" + id, "kind", kind, "mode", mode, "type", type);
-    answers.get("/schemas/ids/" + id).put("ruleSet", Map.of(phase, List.of(rule)));
+    set(id, "ruleSet", Map.of(phase, List.of(rule)));
+  }
+
+  void set(int id, String part, Object value) {
+    answers.get("/schemas/ids/" + id).put(part, value);
   }
 
   private void answer(HttpExchange exchange) throws IOException {

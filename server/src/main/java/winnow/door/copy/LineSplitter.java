@@ -3,8 +3,10 @@ package winnow.door.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
@@ -35,6 +37,12 @@ final class LineSplitter implements RowSplitter {
   private final Quoting quoting;
   private final boolean[] forceNull;
   private final boolean[] forceNotNull;
+
+  /**
+   * In a file, the columns of which "" is no value, and so NULL. Some programs quote every value.
+   */
+  private final BitSet neverEmpty = new BitSet(0);
+
   private final boolean emptyIsNull;
   private final boolean slow;
   private final boolean hasHeader;
@@ -89,6 +97,8 @@ final class LineSplitter implements RowSplitter {
     mayBeJoined = csv && quoting != Quoting.ANYWHERE;
     line = firstLine;
     for (int place = 0; place < target.width(); place++) {
+      Kind kind = target.field(place).type().kind();
+      neverEmpty.set(place, watcher != null && !kind.isText() && kind != Kind.BYTEA);
       KeyCheck check = target.keyCheck(target.position(place));
       if (check != null) {
         keys.add(new KeyColumn(place, check));
@@ -358,6 +368,7 @@ final class LineSplitter implements RowSplitter {
       scanner.decode(bytes, column);
       boolean isNull =
           bareNull ? !forceNotNull[column] : forceNull[column] && scanner.isNull(bytes, column);
+      isNull |= scanner.start(column) == scanner.end(column) && neverEmpty.get(column);
       cells.columns[column][cells.rows] =
           isNull ? Spans.NULL : Spans.of(scanner.start(column), scanner.end(column));
     }

@@ -32,6 +32,10 @@ record Deletions(int width, List<Integer> fromAfter) {
    * Throws unless each deletion will be stored, and under another key than the row that it ends.
    */
   static void requireKept(Mapping mapping, Table table, Map<Integer, FieldPath> mapped) {
+    Mapping.require(
+        mapping.fields().stream()
+            .noneMatch(field -> field.toString().matches("payload\\.(?:after|op)(?:\\..*)?")),
+        "with $deleted, write after.id and not payload.after.id");
     FieldPath version = mapped.get(table.key().getLast());
     Mapping.require(
         table.key().size() > 1

@@ -49,7 +49,7 @@ public final class RegisteredSchemas implements MessageDecoder {
     if (known != null) {
       return known;
     }
-    SchemaRegistry.Registered schema = registry.schema(id);
+    SchemaRegistry.Registered schema = registry.schema(id, !format.equals("json"));
     if (keptCharacters > MAX_KEPT_CHARACTERS) {
       byId.clear();
       keptCharacters = 0;

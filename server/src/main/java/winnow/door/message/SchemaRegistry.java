@@ -46,6 +46,8 @@ public final class SchemaRegistry {
   /** No such subject, version or schema. */
   private static final Set<Integer> NOT_FOUND = Set.of(40401, 40402, 40403);
 
+  private static final Set<String> RULES_OF_FIELDS = Set.of("ENCRYPT", "CEL_FIELD");
+
   /**
    * A schema.
    *
@@ -111,14 +113,24 @@ public final class SchemaRegistry {
     }
   }
 
-  Registered schema(int id) {
+  /** Unless {@code withTexts}, it may lack them, and asks for others only if a rule needs them. */
+  Registered schema(int id, boolean withTexts) {
     JsonNode answer = get("/schemas/ids/" + id, "schema " + id);
+    List<JsonNode> rules = transforms(answer.path("ruleSet"));
     Registered schema =
         new Registered(
-            answer.path("schemaType").asText("AVRO"),
-            new LinkedHashMap<>(),
-            transforms(answer.path("ruleSet")));
-    collect("schema " + id, answer, new HashSet<>(), schema);
+            answer.path("schemaType").asText("AVRO"), new LinkedHashMap<>(), new ArrayList<>());
+    Set<String> unusedTags = new HashSet<>();
+    rules.forEach(rule -> unusedTags.addAll(fieldTags(rule)));
+    if (withTexts || !unusedTags.isEmpty()) {
+      collect("schema " + id, answer, new HashSet<>(), unusedTags, schema);
+    }
+    for (JsonNode rule : rules) {
+      List<String> tags = fieldTags(rule);
+      if (tags.isEmpty() || !unusedTags.containsAll(tags)) {
+        schema.transforms.add(rule.path("name").asText() + " (" + rule.path("type").asText() + ")");
+      }
+    }
     return schema;
   }
 
@@ -126,25 +138,40 @@ public final class SchemaRegistry {
    * Leaves out only the rules that are known to leave a reader nothing to do. Migrations are among
    * them, since a message is read by its writer's schema.
    */
-  private static List<String> transforms(JsonNode ruleSet) {
-    List<String> names = new ArrayList<>();
+  private static List<JsonNode> transforms(JsonNode ruleSet) {
+    List<JsonNode> rules = new ArrayList<>();
     for (Map.Entry<String, JsonNode> phase : ruleSet.properties()) {
       for (JsonNode rule : phase.getValue()) {
-        String type = rule.path("type").asText();
         boolean harmless =
-            phase.getKey().equals("migrationRules")
+            ruleSet.path("enableAt").asText().equals("NONE")
+                || phase.getKey().equals("migrationRules")
                 || rule.path("disabled").asBoolean()
                 || rule.path("kind").asText().equals("CONDITION")
-                || (rule.path("mode").asText().equals("WRITE") && type.startsWith("CEL"));
+                || (rule.path("mode").asText().equals("WRITE")
+                    && rule.path("type").asText().startsWith("CEL"));
         if (!harmless) {
-          names.add(rule.path("name").asText() + " (" + type + ")");
+          rules.add(rule);
         }
       }
     }
-    return names;
+    return rules;
   }
 
-  private void collect(String name, JsonNode answer, Set<String> asked, Registered into) {
+  /**
+   * The tags of the only fields that a rule changes. None if it may change any, or if a schema
+   * could spell one of them with escapes.
+   */
+  private static List<String> fieldTags(JsonNode rule) {
+    List<String> tags = rule.path("tags").valueStream().map(JsonNode::asText).toList();
+    return RULES_OF_FIELDS.contains(rule.path("type").asText())
+            && tags.stream().allMatch(tag -> tag.matches("[\\w.:-]+"))
+        ? tags
+        : List.of();
+  }
+
+  /** Takes from {@code unusedTags} those that a schema or its metadata has anywhere. */
+  private void collect(
+      String name, JsonNode answer, Set<String> asked, Set<String> unusedTags, Registered into) {
     for (JsonNode reference : answer.path("references")) {
       String subject = reference.path("subject").asText();
       int version = reference.path("version").asInt();
@@ -159,7 +186,13 @@ public final class SchemaRegistry {
             reference.path("name").asText(),
             get(path, "version " + version + " of " + subject),
             asked,
+            unusedTags,
             into);
+      }
+    }
+    for (Map.Entry<String, JsonNode> part : answer.properties()) {
+      if (!part.getKey().equals("ruleSet")) {
+        unusedTags.removeIf(tag -> part.getValue().toString().contains(tag));
       }
     }
     into.texts.put(name, answer.path("schema").asText());
