@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -34,9 +35,13 @@ public final class Listing<T> implements SystemTable {
 
   private static final int BATCH_ROWS = 1024;
 
+  private interface Items<T> {
+    Stream<T> of(LedgerState state, Schemas whole, LongPredicate mayRead);
+  }
+
   private final String schema;
   private final String name;
-  private final BiFunction<LedgerState, Schemas, Stream<T>> items;
+  private final Items<T> items;
   private final Map<Integer, Identifier> identifiers = new HashMap<>();
   private final List<Function<T, String>> texts = new ArrayList<>();
   private final List<Field> fields = new ArrayList<>();
@@ -44,10 +49,10 @@ public final class Listing<T> implements SystemTable {
   private boolean isPublic;
 
   Listing(String name, Function<LedgerState, List<T>> items) {
-    this("sys." + name, (state, _) -> items.apply(state).stream());
+    this("sys." + name, (state, _, _) -> items.apply(state).stream());
   }
 
-  private Listing(String qualifiedName, BiFunction<LedgerState, Schemas, Stream<T>> items) {
+  private Listing(String qualifiedName, Items<T> items) {
     this.schema = qualifiedName.substring(0, qualifiedName.indexOf('.'));
     this.name = qualifiedName.substring(schema.length() + 1);
     this.items = items;
@@ -56,7 +61,13 @@ public final class Listing<T> implements SystemTable {
   /** For items that are too many to make at once. */
   public static <T> Listing<T> streaming(
       String qualifiedName, BiFunction<LedgerState, Schemas, Stream<T>> items) {
-    return new Listing<>(qualifiedName, items);
+    return new Listing<>(qualifiedName, (state, whole, _) -> items.apply(state, whole));
+  }
+
+  /** For items that depend on which tables their user may read whole. */
+  static <T> Listing<T> byRights(
+      String qualifiedName, BiFunction<LedgerState, LongPredicate, Stream<T>> items) {
+    return new Listing<>(qualifiedName, (state, _, mayRead) -> items.apply(state, mayRead));
   }
 
   /** See {@link #isPublic}. */
@@ -85,6 +96,24 @@ public final class Listing<T> implements SystemTable {
 
   public Listing<T> number(String column, ToLongFunction<T> value) {
     return longs(column, Type.INT8, value);
+  }
+
+  /** NULL in the items that do not show it. */
+  Listing<T> numberIf(String column, Predicate<T> shows, ToLongFunction<T> value) {
+    fields.add(new Field(column, Type.INT8, false));
+    columns.add(
+        all -> {
+          ColumnBuilder values = new ColumnBuilder(Type.Form.LONG, all.size());
+          for (T item : all) {
+            if (shows.test(item)) {
+              values.addLong(value.applyAsLong(item));
+            } else {
+              values.addNull();
+            }
+          }
+          return values.build();
+        });
+    return this;
   }
 
   Listing<T> time(String column, ToLongFunction<T> micros) {
@@ -149,8 +178,8 @@ public final class Listing<T> implements SystemTable {
   }
 
   @Override
-  public Batches rows(LedgerState state, Schemas whole) {
-    Iterator<T> rest = items.apply(state, whole).iterator();
+  public Batches rows(LedgerState state, Schemas whole, LongPredicate mayRead) {
+    Iterator<T> rest = items.of(state, whole, mayRead).iterator();
     return () -> rest.hasNext() ? nextBatch(rest) : null;
   }
 

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,8 @@ import winnow.query.sql.catalog.SystemTable;
 
 /**
  * The tables of the sys schema that list projections. A learnt one is made of other users' queries,
- * so they name only the columns that it reads, and never a constant or an expression.
+ * so they name only the columns that it reads, and never a constant or an expression. Sizes would
+ * tell of the groups that a view hides, so only a reader of its table gets them.
  */
 final class ProjectionTables {
   private static final long PATIENCE_MILLIS = 3000;
@@ -40,7 +43,8 @@ final class ProjectionTables {
       @Nullable Table table,
       ProjectionCopies copies,
       long uses,
-      long watermark) {
+      long watermark,
+      boolean showsSize) {
     KeptAggregate shown() {
       return entry.layout().shown();
     }
@@ -69,7 +73,7 @@ final class ProjectionTables {
     }
   }
 
-  private record NamedCopy(String name, ViewCopy copy) {}
+  private record NamedCopy(String name, ViewCopy copy, boolean showsSize) {}
 
   private final Network network;
   private final Ledger ledger;
@@ -84,7 +88,7 @@ final class ProjectionTables {
   static List<SystemTable> all(Network network, Ledger ledger) {
     ProjectionTables tables = new ProjectionTables(network, ledger);
     return List.of(
-        Listing.streaming("sys.projections", (state, _) -> tables.listed(state))
+        Listing.byRights("sys.projections", tables::listed)
             .number("id", one -> Math.abs(one.entry.id()))
             .flag("learnt", one -> one.entry.isLearnt())
             .text("view_name", one -> one.view == null ? "" : one.view.name())
@@ -94,19 +98,19 @@ final class ProjectionTables {
             .text("key_columns", one -> one.columns(one.shown().keys().stream()))
             .text("condition_columns", one -> one.columns(one.shown().terms().stream()))
             .text("value_columns", one -> one.columns(valuesOf(one.shown())))
-            .number("slices", one -> one.entry.slices())
+            .numberIf("slices", Listed::showsSize, one -> one.entry.slices())
             .flag("made", one -> one.copies.isMade())
             .number("uses", Listed::uses)
-            .number("stored_rows", one -> one.copies.storedRows())
-            .number("bytes", one -> one.copies.bytes())
+            .numberIf("stored_rows", Listed::showsSize, one -> one.copies.storedRows())
+            .numberIf("bytes", Listed::showsSize, one -> one.copies.bytes())
             .number("lag", one -> Math.max(0, one.watermark - one.copies.watermark()))
             .text("error", one -> one.copies.error()),
-        Listing.streaming("sys.materialized_views", (state, _) -> tables.viewCopies(state))
+        Listing.byRights("sys.materialized_views", tables::viewCopies)
             .relation("name", NamedCopy::name)
             .number("node", named -> named.copy.node())
             .number("watermark", named -> named.copy.watermark())
-            .number("stored_rows", named -> named.copy.storedRows())
-            .number("bytes", named -> named.copy.bytes())
+            .numberIf("stored_rows", NamedCopy::showsSize, named -> named.copy.storedRows())
+            .numberIf("bytes", NamedCopy::showsSize, named -> named.copy.bytes())
             .text("error", named -> named.copy.error()));
   }
 
@@ -120,7 +124,7 @@ final class ProjectionTables {
   }
 
   /** The state has only what its user may see. */
-  private Stream<Listed> listed(LedgerState state) {
+  private Stream<Listed> listed(LedgerState state, LongPredicate mayRead) {
     CompletableFuture<Map<Long, Long>> counting = uses();
     Map<Long, List<ViewCopy>> copies = copies();
     Map<Long, Long> uses = WinnowException.await(counting);
@@ -134,7 +138,8 @@ final class ProjectionTables {
                     new ProjectionCopies(
                         copies.getOrDefault(entry.id(), List.of()), entry.slices()),
                     uses.getOrDefault(entry.id(), 0L),
-                    state.watermark()))
+                    state.watermark(),
+                    mayRead.test(entry.layout().shown().table())))
         .filter(
             one ->
                 one.view != null
@@ -150,13 +155,22 @@ final class ProjectionTables {
         .handle((uses, _) -> uses == null ? Map.of() : uses.counts());
   }
 
-  private Stream<NamedCopy> viewCopies(LedgerState state) {
+  /** The number of slices follows from the size, so where that is hidden, one stands for all. */
+  private Stream<NamedCopy> viewCopies(LedgerState state, LongPredicate mayRead) {
+    Set<Long> hidden =
+        projections.all().stream()
+            .filter(entry -> !mayRead.test(entry.layout().shown().table()))
+            .map(Projections.Entry::id)
+            .collect(Collectors.toSet());
     return copies().entrySet().stream()
         .filter(each -> state.catalog().views().get(each.getKey()) != null)
         .flatMap(each -> each.getValue().stream())
+        .filter(copy -> copy.slice() == 0 || !hidden.contains(copy.view()))
         .map(
             copy ->
                 new NamedCopy(
-                    requireNonNull(state.catalog().views().get(copy.view())).name(), copy));
+                    requireNonNull(state.catalog().views().get(copy.view())).name(),
+                    copy,
+                    !hidden.contains(copy.view())));
   }
 }

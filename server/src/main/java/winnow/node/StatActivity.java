@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
@@ -114,7 +115,7 @@ final class StatActivity implements SystemTable {
   }
 
   @Override
-  public Batches rows(LedgerState state, Schemas whole) {
+  public Batches rows(LedgerState state, Schemas whole, LongPredicate mayRead) {
     List<Activity> all = Backend.activities();
     return Streams.of(
         new Batch(all.size(), columns.stream().map(column -> column.apply(all)).toList()));

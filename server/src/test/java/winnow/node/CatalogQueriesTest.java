@@ -84,7 +84,7 @@ class CatalogQueriesTest {
                     ? tables.get(schema + "." + name).fields()
                     : null,
             _ -> 1);
-    SystemRows system = new SystemRows(tables, state, this::counted, schemas);
+    SystemRows system = new SystemRows(tables, state, this::counted, _ -> true, schemas);
     List<String> rows = new ArrayList<>();
     try (Execution execution = workspace.open(Bindings.NONE, schemas)) {
       Plan plan = execution.bind(Planner.plan(schemas, sql, List.of()).plan());

@@ -164,6 +164,7 @@ public final class QueryAttempt {
         shared.systemTables(),
         state().withLearntOf(context.mayRead()),
         catalog -> Indexes.onlyOf(context.shown().apply(catalog), context.mayRead()),
+        context.mayRead(),
         schemas);
   }
 

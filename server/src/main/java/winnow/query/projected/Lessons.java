@@ -23,7 +23,9 @@ final class Lessons {
       QueryAttempt query, Plan.Aggregate bound, KeptAggregate asked, boolean isServed) {
     Learning learning = query.shared().learning();
     long statement = query.ticket().kind().shape() + asked.calls().hashCode();
-    if (query.ticket().hasRestarted()
+    // What is learnt is computed over hidden rows too, and whether it is would tell of them.
+    if (!query.context().mayRead().test(asked.table())
+        || query.ticket().hasRestarted()
         || !learning.wants(statement, isServed)
         || KeptShapes.unkeptPart(bound) != null
         || asked.keysHaveSpellings()

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import winnow.base.row.Batches;
 import winnow.base.value.Identifiers;
@@ -22,11 +23,13 @@ import winnow.query.sql.Schemas;
  *
  * @param tables by {@code schema.name}
  * @param shown gives the part of a catalog that its user may see
+ * @param mayRead tells by its id whether that user may read a table whole
  */
 public record SystemRows(
     Map<String, SystemTable> tables,
     LedgerState state,
     UnaryOperator<Catalog> shown,
+    LongPredicate mayRead,
     Schemas whole) {
   private static final Set<String> DEFINITIONS =
       Identifiers.words(
@@ -62,12 +65,12 @@ public record SystemRows(
   public Batches open(Plan.SystemScan scan) {
     SystemTable table = tableOf(scan);
     if (table.isPublic()) {
-      return table.rows(state, whole);
+      return table.rows(state, whole, mayRead);
     }
     // Hiding relations from a user takes time for each, and the list of roles needs none.
     List<String> relations = scan.name().equals("roles") ? List.of() : scan.relations();
     Catalog asked = relations == null ? state.catalog() : only(relations);
-    return table.rows(state.with(shown.apply(asked)), whole);
+    return table.rows(state.with(shown.apply(asked)), whole, mayRead);
   }
 
   SystemTable tableOf(Plan.SystemScan scan) {

@@ -2,6 +2,7 @@ package winnow.query.sql.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import winnow.base.row.Batches;
 import winnow.base.row.Field;
 import winnow.cluster.ledger.LedgerState;
@@ -27,8 +28,9 @@ public interface SystemTable {
    * Its rows, which are made as they are pulled.
    *
    * @param whole also what the state leaves out for this user, to bind the texts that it shows
+   * @param mayRead tells by its id whether this user may read a table whole
    */
-  Batches rows(LedgerState state, Schemas whole);
+  Batches rows(LedgerState state, Schemas whole, LongPredicate mayRead);
 
   /**
    * Whether it takes nothing from the catalog. Any other is given only the part of the catalog that
