@@ -14,9 +14,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.lab.cluster.Endpoints;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
 /** INSERT ... RETURNING shows just the statement's winners, or stores nothing. */
@@ -71,6 +78,73 @@ class ReturningTest {
     }
     assertThat(returned).containsExactlyInAnyOrderElementsOf(rows(db, "TABLE t"));
     assertThat(returned).hasSize(5 * ROUNDS + 2);
+  }
+
+  /** Only a statement of the simple protocol is prepared again when its columns have changed. */
+  @Test
+  void aColumnThatIsAddedMeanwhileStoresNoRowTwice() throws Exception {
+    AtomicBoolean adding = new AtomicBoolean(true);
+    AtomicInteger sent = new AtomicInteger();
+    Callable<Void> feed =
+        () -> {
+          try (Connection own = simple().connect(1)) {
+            while (adding.get()) {
+              int id = sent.incrementAndGet();
+              assertThat(rows(own, "INSERT INTO u (id) VALUES (" + id + ") RETURNING *"))
+                  .singleElement(InstanceOfAssertFactories.STRING)
+                  .matches(id + "(\\|.*)?");
+            }
+          }
+          return null;
+        };
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Void>> feeds = Stream.generate(() -> threads.submit(feed)).limit(4).toList();
+      try {
+        for (int column = 0; column < 30; column++) {
+          for (int seen = sent.get(); sent.get() == seen && !feeds.getFirst().isDone(); ) {
+            Pause.millis(1);
+          }
+          execute(db, "ALTER TABLE u ADD c" + column + " int");
+        }
+      } finally {
+        adding.set(false);
+      }
+      for (Future<Void> each : feeds) {
+        each.get();
+      }
+    }
+    assertThat(rows(db, "SELECT count(*) FROM raw.u")).containsExactly(sent.toString());
+  }
+
+  @Test
+  void aColumnThatIsAddedMeanwhileLeavesNoCopyEmpty() throws Exception {
+    execute(db, "INSERT INTO u VALUES (1)");
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection own = simple().connect(1)) {
+      Future<?> adding =
+          threads.submit(
+              () -> {
+                for (int column = 0; column < 100; column++) {
+                  execute(db, "ALTER TABLE u ADD c" + column + " int");
+                }
+                return null;
+              });
+      while (!adding.isDone()) {
+        try {
+          execute(own, "CREATE TABLE IF NOT EXISTS copy (id PRIMARY KEY) AS TABLE u");
+          assertThat(rows(own, "SELECT id FROM copy")).containsExactly("1");
+          execute(own, "DROP TABLE copy");
+        } catch (SQLException conflict) {
+          assertThat(conflict.getSQLState()).as(conflict.getMessage()).isEqualTo("40001");
+        }
+      }
+      adding.get();
+    }
+  }
+
+  private static Endpoints simple() {
+    return new Endpoints(
+        cluster.endpoints().hosts(), "winnow", "", "winnow", "preferQueryMode=simple");
   }
 
   /** Every third sender stores a row for another table along with its own. */

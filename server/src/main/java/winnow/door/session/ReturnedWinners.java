@@ -2,17 +2,22 @@ package winnow.door.session;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Field;
 import winnow.base.row.Type;
+import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.Transaction;
+import winnow.query.exec.vector.Streams;
 import winnow.query.sql.syntax.Tokens;
 
 /**
@@ -20,6 +25,7 @@ import winnow.query.sql.syntax.Tokens;
  * numbers as any query would. So it needs no verdict before its time, and never shows a loser.
  */
 final class ReturnedWinners {
+  private final Supplier<SessionQuery> preparing;
   private final Session session;
   private final String table;
   private final SessionQuery query;
@@ -31,7 +37,8 @@ final class ReturnedWinners {
         "SELECT %s\nFROM public.%s AS %s WHERE %3$s._seq >= $1 AND %3$s._seq < $2 ORDER BY %3$s._seq"
             .formatted(
                 returning.list(), Identifiers.quote(table), Identifiers.quote(returning.alias()));
-    query = new SessionQuery(node, session, sql, List.of(Type.INT8, Type.INT8));
+    preparing = () -> new SessionQuery(node, session, sql, List.of(Type.INT8, Type.INT8));
+    query = preparing.get();
   }
 
   List<Field> fields() {
@@ -52,18 +59,51 @@ final class ReturnedWinners {
       return new Result.Rows("INSERT 0", fields(), Batches.of(List.of()));
     }
     Transaction.Stored stored = transaction.storeToReturn(id);
-    Batches winners = query.run(List.of(number(stored.endSeq() - rows), number(stored.endSeq())));
-    return new Result.Rows("INSERT 0", fields(), ofTable(stored.table(), winners));
+    List<Argument> range = List.of(number(stored.endSeq() - rows), number(stored.endSeq()));
+    return new Result.Rows("INSERT 0", fields(), winners(stored.table(), range));
+  }
+
+  /**
+   * The table's columns may have changed since the statement was prepared. The error for that must
+   * not get out, since sessions and drivers answer it by running the statement again.
+   */
+  private Batches winners(long id, List<Argument> range) {
+    for (SessionQuery current = query; ; current = preparing.get()) {
+      int[] described = placesAmong(current.fields());
+      try {
+        Batches all = ofTable(id, current, current.run(range));
+        return current == query ? all : Streams.map(all, batch -> batch.project(described));
+      } catch (WinnowException failure) {
+        if (!SessionQuery.RESULT_CHANGED.equals(failure.getMessage())) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Where the columns that the client was told of are, if others have only been added. */
+  private int[] placesAmong(List<Field> today) {
+    if (today.equals(fields())) {
+      return IntStream.range(0, today.size()).toArray();
+    }
+    if (!fields().stream().allMatch(field -> Collections.frequency(today, field) == 1)) {
+      throw changed();
+    }
+    return fields().stream().mapToInt(today::indexOf).toArray();
+  }
+
+  private WinnowException changed() {
+    return Conflicts.conflict("\"" + table + "\" is not as it was");
   }
 
   /** Another table that has taken the name has no such rows, as if all had lost. */
-  private Batches ofTable(long id, Batches winners) {
+  private Batches ofTable(long id, SessionQuery reader, Batches winners) {
     return new Batches() {
       @Override
       public @Nullable Batch next() {
         Batch batch = winners.next();
-        if (!query.reads(id)) {
-          throw Conflicts.conflict("\"" + table + "\" is not as it was");
+        if (!reader.reads(id)) {
+          throw changed();
         }
         return batch;
       }

@@ -155,11 +155,14 @@ public final class Session implements TransactionOwner, AutoCloseable {
 
   /** Prepares and starts a statement that runs once. The caller closes the portal. */
   public Portal start(Statement statement, List<Argument> arguments) {
+    int changesBefore = transaction.changes().size();
     try {
       return started(bind(prepare(statement, List.of()), arguments, new boolean[0]));
     } catch (WinnowException error) {
       // Its table changed between planning and running, and nobody has seen the old columns.
-      if (!error.getMessage().equals(SessionQuery.RESULT_CHANGED)) {
+      // One that has made something, as CREATE TABLE AS has, would find that in its way.
+      if (!error.getMessage().equals(SessionQuery.RESULT_CHANGED)
+          || (transaction.changes().size() > 0 && transaction.changes().size() != changesBefore)) {
         throw error;
       }
       return started(bind(prepare(statement, List.of()), arguments, new boolean[0]));
