@@ -96,6 +96,30 @@ class SuccessorOptionsTest extends OnFollowedTable {
   }
 
   @Test
+  void aCopyNeedsADefaultWhereItsSourceHasOne() throws SQLException {
+    execute(admin, "CREATE TABLE s (id int PRIMARY KEY, fee int DEFAULT 10)");
+    execute(admin, "CREATE TABLE next (PRIMARY KEY (id)) AS TABLE s");
+
+    assertThat(refused("55000", admin, RENAMES)).contains("default of its column \"fee\"");
+    execute(admin, "ALTER TABLE next ALTER fee SET DEFAULT 12; " + RENAMES);
+  }
+
+  @Test
+  void aCatchUpAfterADroppedColumnShiftsNoValue() throws SQLException {
+    execute(admin, "CREATE TABLE s (id int PRIMARY KEY, fee int, amount int)");
+    execute(admin, "INSERT INTO s VALUES (1, 1, 100)");
+    execute(admin, "CREATE TABLE next (PRIMARY KEY (id)) AS TABLE s");
+    execute(admin, "ALTER TABLE s DROP fee");
+    String later = " SELECT * FROM s WHERE _seq >= 0";
+    execute(admin, "INSERT INTO s VALUES (2, 200)");
+
+    refused("55000", admin, "INSERT INTO next" + later);
+    execute(admin, "INSERT INTO next (id, amount)" + later);
+    execute(admin, RENAMES);
+    assertThat(number(job, "SELECT sum(amount) FROM s")).isEqualTo(300);
+  }
+
+  @Test
   void aTableThatIsDroppedAndMadeAgainIsAnother() throws SQLException {
     source(String.join(", ", OPTIONS));
 

@@ -25,6 +25,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.PastNames;
+import winnow.door.copy.Target;
 import winnow.door.session.backend.TransactionStatus;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.Privilege;
@@ -278,6 +279,11 @@ public final class SessionQuery {
       access.require(state.catalog(), Privilege.SELECT, relation);
     }
     return access;
+  }
+
+  /** See {@link Transaction#requireUnshifted}. */
+  void requireUnshifted(Target target) {
+    session.transaction().requireUnshifted(target, plan);
   }
 
   /** Says that the rows of its last run have gone into this table. */

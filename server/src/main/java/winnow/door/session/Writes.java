@@ -186,6 +186,7 @@ public final class Writes {
     query.fillKeys(target::isKey);
     try (Batches selected = query.run(arguments)) {
       refuseChangedParameters(query, arguments, target);
+      query.requireUnshifted(target);
       long rows =
           load(
               target.table(),

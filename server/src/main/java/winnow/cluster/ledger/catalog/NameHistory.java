@@ -64,6 +64,21 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
     return byName.values().stream().flatMap(List::stream).anyMatch(one -> one.from > watermark);
   }
 
+  public boolean hasFreedAnyAfter(long watermark) {
+    return byName.values().stream()
+        .flatMap(List::stream)
+        .anyMatch(one -> !one.isOpen() && one.until > watermark);
+  }
+
+  /** The first watermark at which the name no longer meant the target, or else the highest. */
+  public long lostAt(String name, long target) {
+    return of(name).stream()
+        .filter(meaning -> meaning.target == target)
+        .mapToLong(Meaning::until)
+        .max()
+        .orElse(Meaning.OPEN);
+  }
+
   public NameHistory given(String name, long target, long from) {
     return (isOpen(name) ? freed(name, GONE, from) : this)
         .plus(name, new Meaning(target, from, Meaning.OPEN));

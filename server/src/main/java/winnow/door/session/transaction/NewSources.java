@@ -68,6 +68,20 @@ record NewSources(TreePMap<String, Link> links) {
     return new NewSources(links.plusAll(made));
   }
 
+  /** Whether a table that has filled the copy has dropped or renamed a column since. */
+  boolean hasLostColumn(Table copy, Set<Long> sources, Catalog catalog) {
+    return over(TableSources.of(catalog, copy.id())).stream()
+        .filter(link -> link.copy() == copy.id() && sources.contains(link.source()))
+        .anyMatch(
+            link ->
+                catalog
+                    .objects()
+                    .past()
+                    .of(link.source())
+                    .columns()
+                    .hasFreedAnyAfter(link.watermark()));
+  }
+
   /** Stored links, as the transaction leaves them, and with all of its own. */
   List<Link> over(List<Link> stored) {
     Map<String, Link> all = new TreeMap<>(links);

@@ -2,6 +2,7 @@ package winnow.door.session.transaction;
 
 import java.util.Map;
 import java.util.StringJoiner;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
@@ -28,8 +29,27 @@ record Successor(Table table, Table source) {
     return source.key().stream().allMatch(at -> table.indexOf(source.fields().get(at).name()) >= 0);
   }
 
-  /** Throws unless it has each of the source's required options alike. It may add others. */
-  void requireOptions() {
+  /** Throws unless it has the source's required options and defaults. It may add others. */
+  void requireMeaning() {
+    requireOptions();
+    source.visible().fields().forEach(this::requireDefault);
+  }
+
+  /** A feed that leaves the column out would store NULL from then on. */
+  private void requireDefault(Field old) {
+    int place = table.indexOf(old.name());
+    if (old.defaultValue() != null
+        && place >= 0
+        && table.fields().get(place).defaultValue() == null) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "table \"%s\" cannot give way to one that lacks the default of its column \"%s\""
+              .formatted(source.name(), old.name()),
+          "Give the new table one, with ALTER TABLE ... ALTER COLUMN ... SET DEFAULT. To go on without it, SET winnow.check_copies = off.");
+    }
+  }
+
+  private void requireOptions() {
     Map<String, String> wanted = source.shownOptions();
     Map<String, String> own = TimeSpelling.of(table).statedIn(table).shownOptions();
     StringJoiner lacking = new StringJoiner(", ");

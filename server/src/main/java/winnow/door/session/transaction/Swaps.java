@@ -35,7 +35,7 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
         if (link.isInDoubt()) {
           throw otherWinners(source.name(), nameOfCopy(link));
         }
-        Successor.copy(before, successor, source).requireOptions();
+        Successor.copy(before, successor, source).requireMeaning();
         TableCopy copy = new TableCopy(source.id(), source.name(), link.watermark());
         if (checkedAnyway.contains(copy)) {
           continue;
@@ -72,7 +72,7 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
           source == null
               || (after.table(source.id()) == null && Relations.name(catalog, id) == null);
       if (source != null && !isAnother && new Successor(taker, source).hasKeyColumns()) {
-        new Successor(taker, source).requireOptions();
+        new Successor(taker, source).requireMeaning();
       }
     }
   }
@@ -101,7 +101,7 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
         if (link.isInDoubt()) {
           throw otherWinners(source.name(), copy.name());
         }
-        Successor.copy(state, copy, source).requireOptions();
+        Successor.copy(state, copy, source).requireMeaning();
       }
     }
   }

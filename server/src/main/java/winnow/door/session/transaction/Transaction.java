@@ -22,6 +22,7 @@ import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.PastNames;
+import winnow.door.copy.Target;
 import winnow.door.session.backend.Backend;
 import winnow.door.session.backend.Outcomes;
 import winnow.door.session.backend.TransactionStatus;
@@ -104,6 +105,27 @@ public final class Transaction {
 
   public void noteRead(Set<Long> tables, long readAt) {
     copied = copied.afterRead(tables, readAt);
+  }
+
+  /**
+   * Refuses a query that adds to a copy, if a dropped column of its source has moved the later ones
+   * into their neighbours' places. Those rows would win for good.
+   */
+  public void requireUnshifted(Target copy, QueryEngine.Prepared query) {
+    Catalog catalog = node.ledger().state().catalog();
+    for (int at = 0; at < query.fields().size() && session.variables().checksCopies(); at++) {
+      String given = query.fields().get(at).name();
+      String filled = copy.field(at).name();
+      if (!given.equals(filled)
+          && copy.table().indexOf(given) >= 0
+          && copied.added().hasLostColumn(copy.table(), query.tables(), catalog)) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "\"%s\" would go into column \"%s\" of the copy, whose source has lost a column"
+                .formatted(given, filled),
+            "Drop that column from the copy too, or name the columns after INSERT INTO.");
+      }
+    }
   }
 
   /** Notes that the rows of a query, which read at this watermark, have gone into a table. */
