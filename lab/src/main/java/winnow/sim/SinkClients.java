@@ -73,7 +73,8 @@ final class SinkClients {
             host,
             ledger,
             services,
-            (_, from, mostRows, _) -> read(services, ledger.state(), from, mostRows),
+            (_, from, upTo, mostRows, _) ->
+                read(services, ledger.state(), from, Math.min(upTo - from, mostRows)),
             weight -> harm(host, weight));
     processes.add(node);
     SinkWriters.start(

@@ -270,22 +270,42 @@ class SinkTest {
     run("DROP SINK aged");
   }
 
+  /** A position that Kafka has forgotten looks like that of another name. */
+  @Test
+  void aTopicThatHasHadRowsButHasNoPositionNeedsAStart() throws Exception {
+    run("CREATE TABLE twice (id int PRIMARY KEY); INSERT INTO twice VALUES (1)");
+    create("twice", 2, "");
+    assertThat(drain("twice")).hasSize(1);
+    run("DROP SINK twice");
+
+    run(sink("twice").replace("SINK twice", "SINK again"));
+
+    awaitError("again", "stopped", "has no position");
+    assertThat(broker.consume("twice")).hasSize(1);
+    run("DROP SINK again");
+  }
+
   @Test
   void afterASwapItWritesTheOldRowsAndStopsAndSoDoesItsSuccessor() throws Exception {
     run("CREATE TABLE swapped (id int PRIMARY KEY); INSERT INTO swapped VALUES (1)");
     create("swapped", 1, "WITH (enabled false)");
     run("CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1), (2)");
     run("BEGIN; ALTER TABLE swapped RENAME TO old; ALTER TABLE fresh RENAME TO swapped; COMMIT");
+    String swap = ask("SELECT watermark()").getFirst();
+    run("INSERT INTO swapped VALUES (3)");
+    assertThatThrownBy(() -> run("DROP TABLE old")).hasMessageContaining("has written only");
     run("ALTER SINK swapped ENABLE");
     awaitError("swapped", "stopped", "no longer named");
+    awaitError("swapped", "stopped", "goes on with start " + swap);
+    assertThat(ask("SELECT position FROM sys.sinks WHERE name = 'swapped'")).containsExactly(swap);
+    run("DROP TABLE old");
     assertThat(broker.consume("swapped")).hasSize(1);
 
     run("DROP SINK swapped");
     run(sink("swapped"));
     awaitError("swapped", "stopped", "of another table");
     run("DROP SINK swapped");
-    run(sink("swapped") + " WITH (start latest)");
-    run("INSERT INTO swapped VALUES (3)");
+    run(sink("swapped") + " WITH (start " + swap + ")");
     assertThat(drain("swapped")).map(message -> text(message.key())).containsExactly("1", "3");
     run("DROP TABLE swapped");
     awaitError("swapped", "stopped", "dropped");

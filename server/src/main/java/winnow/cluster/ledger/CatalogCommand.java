@@ -57,6 +57,7 @@ public sealed interface CatalogCommand extends Command
     @Override
     public LedgerState apply(LedgerState state) {
       Table dropped = find(state, table);
+      StoredSink.requireWritten(state, dropped);
       return state
           .with(
               Relations.release(state.catalog(), table, dropped.name())

@@ -252,4 +252,13 @@ public record Extents(
     }
     return rows;
   }
+
+  /** Whether any row of a table is numbered from the watermark on, or awaits its number. */
+  boolean hasRowsFrom(long table, long watermark) {
+    return unfrozen().values().stream()
+            .anyMatch(log -> log.table() == table && !log.isCovered(watermark))
+        || frozenOf(table).endSeq() > watermark
+        || archiveOf(table).volumes().stream()
+            .anyMatch(volume -> volume.bounds().endSeq() > watermark);
+  }
 }

@@ -4,7 +4,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import winnow.base.bucket.BucketAddress;
+import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
 
 /**
  * A standing order to give each winner of a table to another system, once. That system, the target,
@@ -121,10 +123,32 @@ public record StoredSink(
         .map(Failure::text);
   }
 
-  /** Whether its table has been renamed, as a swap does. */
-  public boolean hasLostName(LedgerState state) {
+  /**
+   * Where it ends because its table has been renamed, as a swap does, or else the highest number.
+   * The rows of the table that has taken the name follow from there.
+   */
+  public long lastOfName(LedgerState state) {
     Table table = state.catalog().table(settings.table);
-    return table != null && !table.name().equals(settings.tableName);
+    return table == null || table.name().equals(settings.tableName)
+        ? Long.MAX_VALUE
+        : Math.min(
+            state.order().numbered(),
+            state.catalog().objects().past().names().lostAt(settings.tableName, settings.table));
+  }
+
+  /** Throws if rows of the table would go with it that a sink has yet to write. */
+  static void requireWritten(LedgerState state, Table table) {
+    for (StoredSink sink : state.sinks().values()) {
+      if (sink.needsRowsOf(state, table.id())
+          && sink.position() < sink.lastOfName(state)
+          && state.extents().hasRowsFrom(table.id(), sink.position())) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "cannot drop table \"%s\": sink \"%s\" has written only its rows below %d"
+                .formatted(table.name(), sink.name(), sink.position()),
+            "Rename the table, and drop it once the sink has stopped. Or drop the sink, and do without those rows.");
+      }
+    }
   }
 
   /** Whether it has yet to write rows of a table that are all still there. */

@@ -26,7 +26,7 @@ public record TableCopy(long table, String name, long watermark) {
               .formatted(name),
           "Late resends would win in the copy. If none can come, SET winnow.check_copies = off.");
     }
-    if (hasLaterRows(state.extents())) {
+    if (state.extents().hasRowsFrom(table, watermark)) {
       throw new WinnowException(
           Conflicts.CONFLICT,
           "table \"%s\" cannot be renamed or dropped: rows have arrived since this transaction copied from it"
@@ -44,7 +44,7 @@ public record TableCopy(long table, String name, long watermark) {
   public @Nullable String lack(LedgerState state) {
     if (hasEndedRows(state)) {
       return "its expired keys and closed period, so that late resends would win";
-    } else if (hasLaterRows(state.extents())) {
+    } else if (state.extents().hasRowsFrom(table, watermark)) {
       return "the rows that have arrived since watermark " + watermark;
     }
     return hasLaterColumns(state)
@@ -59,13 +59,5 @@ public record TableCopy(long table, String name, long watermark) {
 
   private boolean hasLaterColumns(LedgerState state) {
     return state.catalog().objects().past().of(table).columns().hasGivenAnyAfter(watermark);
-  }
-
-  private boolean hasLaterRows(Extents extents) {
-    return extents.unfrozen().values().stream()
-            .anyMatch(log -> log.table() == table && !log.isCovered(watermark))
-        || extents.frozenOf(table).endSeq() > watermark
-        || extents.archiveOf(table).volumes().stream()
-            .anyMatch(volume -> volume.bounds().endSeq() > watermark);
   }
 }

@@ -54,6 +54,7 @@ public final class KafkaOutlet implements SinkOutlet {
   private @Nullable KafkaTopic topic;
   private @Nullable KafkaProducer<byte[], byte[]> producer;
   private @Nullable ConsumerGroupMetadata group;
+  private boolean hasHadMessages;
   private List<Field> formatted = List.of();
   private RowFormat format = SinkMessages.json(List.of());
   private boolean inTransaction;
@@ -109,8 +110,24 @@ public final class KafkaOutlet implements SinkOutlet {
       group = consumer.groupMetadata();
       OffsetAndMetadata stored =
           consumer.committed(Set.of(anchor()), ClientSettings.PATIENCE).get(anchor());
-      return stored == null ? null : markOf(stored);
+      if (stored != null) {
+        return markOf(stored);
+      }
+      List<TopicPartition> all =
+          made.partitionsFor(connection.topic()).stream()
+              .map(each -> new TopicPartition(each.topic(), each.partition()))
+              .toList();
+      hasHadMessages =
+          consumer.endOffsets(all, ClientSettings.PATIENCE).values().stream()
+              .anyMatch(end -> end > 0);
+      return null;
     }
+  }
+
+  /** Kafka forgets a position some time after the last commit. */
+  @Override
+  public boolean mayHaveForgotten() {
+    return hasHadMessages;
   }
 
   private TopicPartition anchor() {

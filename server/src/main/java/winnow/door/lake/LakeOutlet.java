@@ -181,8 +181,8 @@ public final class LakeOutlet implements SinkOutlet {
     }
     if (mark.seq() < old.seq()) {
       throw new Impasse(
-          "its target has the rows below %d already. Give it a later start, or a new URL"
-              .formatted(old.seq()));
+          "its target has the rows below %d already. Give it %sa new URL"
+              .formatted(old.seq(), old.isOfTableOf(mark) ? "a later start, or " : ""));
     }
     if (!old.isOfTableOf(mark) && !hasColumnsOf(schema)) {
       throw new Impasse(

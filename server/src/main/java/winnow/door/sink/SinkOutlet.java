@@ -46,6 +46,11 @@ public interface SinkOutlet extends AutoCloseable {
    */
   record Pace(long stepMillis, long leastRows, long mostRows, boolean inOrder) {}
 
+  /** Whether a target that has no position could have had one, with rows. */
+  default boolean mayHaveForgotten() throws IOException {
+    return false;
+  }
+
   /** Says that the sink cannot go on rightly, so that trying again would not help. */
   final class Impasse extends RuntimeException {
     private static final long serialVersionUID = 1;

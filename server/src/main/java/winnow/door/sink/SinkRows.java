@@ -13,8 +13,8 @@ import winnow.base.row.Table;
 public record SinkRows(Table table, long end, Batches batches) implements AutoCloseable {
   /** Gives the rows that follow a position. */
   public interface Source {
-    /** At most about so many. The table must have all its rows from there on. */
-    SinkRows read(long table, long from, long mostRows, boolean inOrder);
+    /** At most about so many, and none from {@code upTo} on, which must be covered. */
+    SinkRows read(long table, long from, long upTo, long mostRows, boolean inOrder);
   }
 
   @Override

@@ -68,7 +68,12 @@ final class SinkRun {
     note(position, target);
   }
 
-  private long first(@Nullable Mark found, LedgerState state) {
+  private long first(@Nullable Mark found, LedgerState state) throws IOException {
+    if (found == null && settings.resumes() && outlet.mayHaveForgotten()) {
+      throw new Impasse(
+          "its target has had rows, but has no position, which may have expired. Create it again"
+              + " with the option start: earliest if none of them was this table's");
+    }
     if (found == null || !settings.resumes()) {
       return noted.position();
     }
@@ -100,9 +105,9 @@ final class SinkRun {
     return found == null ? noted.position() : found.seq();
   }
 
-  /** Reads what follows its position, which must lie below the watermark. */
-  SinkRows read(long mostRows) {
-    return source.read(settings.table(), position, mostRows, outlet.pace().inOrder());
+  /** Reads what follows its position, up to a higher watermark at most. */
+  SinkRows read(long upTo, long mostRows) {
+    return source.read(settings.table(), position, upTo, mostRows, outlet.pace().inOrder());
   }
 
   /**

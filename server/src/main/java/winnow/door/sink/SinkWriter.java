@@ -103,22 +103,21 @@ final class SinkWriter {
 
   private void follow(SinkRun run, SinkOutlet.Pace pace, long writer) throws IOException {
     long committedMillis = millis();
-    long lastOfName = Long.MAX_VALUE;
     long mostRows = pace.leastRows();
     while (!stopped) {
       long startMillis = millis();
       LedgerState state = ledger.state();
-      lastOfName =
-          sink.hasLostName(state) ? Math.min(lastOfName, state.order().numbered()) : Long.MAX_VALUE;
+      long lastOfName = sink.lastOfName(state);
+      long upTo = Math.min(lastOfName, state.watermark());
       long before = run.position();
       if (before >= lastOfName) {
         throw new SinkOutlet.Impasse(
-            "its table is no longer named \"%s\". It has written all rows from before that"
-                .formatted(sink.settings().tableName()));
+            "its table is no longer named \"%s\". It has written all rows from before that, and a sink of the new table goes on with start %d"
+                .formatted(sink.settings().tableName(), lastOfName));
       }
       boolean isBehind = false;
-      if (before < state.watermark()) {
-        try (SinkRows rows = run.read(mostRows)) {
+      if (before < upTo) {
+        try (SinkRows rows = run.read(upTo, mostRows)) {
           isBehind = rows.end() < state.watermark();
           long count = run.write(rows, isBehind || startMillis - committedMillis > IDLE_MILLIS);
           written.increment((double) count);

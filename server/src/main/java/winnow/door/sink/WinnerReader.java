@@ -37,14 +37,14 @@ final class WinnerReader implements SinkRows.Source {
   }
 
   @Override
-  public SinkRows read(long id, long from, long mostRows, boolean inOrder) {
+  public SinkRows read(long id, long from, long upTo, long mostRows, boolean inOrder) {
     LedgerState state = node.ledger().state();
     Restoration.requireNone(state.catalog());
     Table table = CatalogCommand.find(state, id);
     if (state.catalog().floorOf(id).seq() > from) {
       throw new WinnowException(ExpiryBound.EXPIRED, "rows that it needs have expired");
     }
-    long to = end(state, table, from, mostRows);
+    long to = Math.min(upTo, end(state, table, from, mostRows));
     String all = select("*, _seq", table);
     return new SinkRows(
         table,

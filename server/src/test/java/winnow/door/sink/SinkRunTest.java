@@ -96,7 +96,7 @@ class SinkRunTest {
       apply(new SinkCommand.SwitchSink(SINK, true));
       SinkRun last = newRun(++writers);
       last.begin();
-      last.write(last.read(3), true);
+      last.write(last.read(Long.MAX_VALUE, 3), true);
       last.settle();
       assertThat(sink().position()).isEqualTo(written.size()).isPositive();
     }
@@ -117,7 +117,7 @@ class SinkRunTest {
         } else if (random.nextInt(4) == 0) {
           run.settle();
         } else {
-          run.write(run.read(random.nextInt(1, 4)), true);
+          run.write(run.read(Long.MAX_VALUE, random.nextInt(1, 4)), true);
         }
         resting.add(run);
       } catch (SinkOutlet.Impasse impasse) {
@@ -132,7 +132,7 @@ class SinkRunTest {
           this,
           sink(),
           new Transactions(),
-          (table, from, rows, _) -> {
+          (table, from, _, rows, _) -> {
             Batch batch = Batch.of(LongColumn.of(LongStream.range(from, from + rows).toArray()));
             return new SinkRows(
                 CatalogCommand.find(state, table), from + rows, Batches.of(List.of(batch)));
