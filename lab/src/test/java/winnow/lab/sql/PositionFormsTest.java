@@ -234,6 +234,15 @@ class PositionFormsTest extends OnFollowedTable {
   }
 
   @Test
+  void anExpiryOfNoRowsRefusesNoReport() throws SQLException {
+    execute(admin, "CREATE TABLE young (id int PRIMARY KEY); INSERT INTO young VALUES (1)");
+
+    execute(admin, "ALTER TABLE young EXPIRE BEFORE " + position);
+
+    assertThat(rows(job, "SELECT id FROM young WHERE _seq / 1000 = 0")).containsExactly("1");
+  }
+
+  @Test
   void aReportMayStartAtTheFirstRowThatPassesAFilter() throws SQLException {
     execute(admin, COPY + SWAP);
     String report = "SELECT id FROM t WHERE _seq >= (SELECT min(_seq) FROM t WHERE id >= 1)";
