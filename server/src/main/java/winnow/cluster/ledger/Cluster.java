@@ -62,6 +62,15 @@ public record Cluster(
     return members.values().stream().filter(m -> m.phase() == Member.Phase.JOINING).toList();
   }
 
+  /** The members that are down and may hold something, as one that is still joining does not. */
+  public List<Integer> missing() {
+    return members.values().stream()
+        .filter(m -> m.phase() == Member.Phase.ACTIVE || m.phase() == Member.Phase.DRAINING)
+        .filter(m -> !m.up())
+        .map(Member::id)
+        .toList();
+  }
+
   public boolean isRetired(int id) {
     Member member = member(id);
     return member != null && member.phase() == Member.Phase.RETIRED;

@@ -2,11 +2,11 @@ package winnow.rows.store;
 
 import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.Member;
 
 /**
  * How long each member has been down, as this node has seen it. When many are down at once, as a
@@ -45,12 +45,9 @@ public final class Absences {
     seenMillis = nowMillis;
     if (cluster != seen) {
       seen = cluster;
-      down.keySet().removeIf(id -> cluster.isUp(id) || cluster.isRetired(id));
-      for (Member member : cluster.members().values()) {
-        if (!member.up() && !cluster.isRetired(member.id())) {
-          down.computeIfAbsent(member.id(), _ -> new Absence());
-        }
-      }
+      List<Integer> missing = cluster.missing();
+      down.keySet().retainAll(missing);
+      missing.forEach(id -> down.computeIfAbsent(id, _ -> new Absence()));
       outage = isWidespread(cluster, down.size());
     }
   }

@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
-import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Order;
 import winnow.cluster.ledger.Round;
@@ -82,9 +81,7 @@ final class Acknowledgements {
   }
 
   private boolean isAnyNodeDown() {
-    Cluster cluster = ledger.state().cluster();
-    return cluster.members().keySet().stream()
-        .anyMatch(node -> !cluster.isUp(node) && !cluster.isRetired(node));
+    return !ledger.state().cluster().missing().isEmpty();
   }
 
   /** Null if the row before this number is readable, or in the tail. */
