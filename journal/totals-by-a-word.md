@@ -45,3 +45,13 @@ A real key with a listed word, as `balance-adj-7`, is refused every time until i
 
 `door/doubt` went from 1,516 lines to about 210. Most of that is a move: the comparisons are now `tools/trailer`, which no node runs. `JsonTotals`, `WatchedRows` and `SeenDecimals` are deleted.
 A request now keeps two bits for each column, and the beginnings of two values.
+
+A million rows of five columns, three runs of each in turn on three crowded cores, with the third request to each node:
+
+| | Before | After |
+|---|---|---|
+| CSV over HTTP | 0.82 to 1.17 s, on up to four threads | 0.79 to 1.19 s, on one |
+| JSON over HTTP | 1.44 to 2.16 s | 1.30 to 1.80 s |
+| `winnow load --dry-run`, with its start | 2.4 to 2.6 s | 2.8 to 3.1 s |
+
+CSV first took 1.2 to 1.5 s, since each row's first value was matched with the columns' names by a regular expression. `NameFilter` now rules most out by a hash.

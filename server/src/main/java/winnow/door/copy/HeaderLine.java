@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -18,12 +19,14 @@ final class HeaderLine {
   /** As for the names of the first header. */
   private final UnaryOperator<String> columnFor;
 
+  private final NameFilter columnNames;
   private final Set<ByteBuffer> names;
 
   /** Of the row that was scanned last, and is not yet decoded. */
   HeaderLine(Table table, UnaryOperator<String> columnFor, RowScanner row, byte[] bytes) {
     this.columnFor = columnFor;
     this.table = table;
+    columnNames = new NameFilter(table.fields().stream().map(Field::name));
     names = valuesOf(row, bytes);
   }
 
@@ -44,6 +47,9 @@ final class HeaderLine {
 
   /** Whether each value names another column. A lone value may well do so by chance. */
   private boolean namesSeveralColumns(RowScanner row, byte[] bytes) {
+    if (!columnNames.mayHave(bytes, row.start(0), row.end(0))) {
+      return false;
+    }
     Set<String> columns = new HashSet<>();
     for (int at = 0; at < row.values(); at++) {
       int quotes = row.isQuoted(at) && row.end(at) - row.start(at) > 1 ? 1 : 0;

@@ -1,11 +1,9 @@
 package winnow.tools.files;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.Arrays;
 import java.util.List;
 import winnow.base.value.ByteSink;
 import winnow.door.copy.Doubts;
+import winnow.door.copy.NameFilter;
 
 /**
  * Writes a scanned row in COPY's text form without making strings, if no value needs restating. It
@@ -16,9 +14,7 @@ final class PlainLines {
   private final RowEncoder encoder;
   private final PlainCells cells;
   private final int width;
-
-  /** The {@link #outline} of each name, in order. */
-  private final int[] names;
+  private final NameFilter names;
 
   /**
    * Rows have {@code width} values. One that starts with any of the {@code names} may be a header
@@ -29,13 +25,7 @@ final class PlainLines {
     this.encoder = encoder;
     this.cells = new PlainCells(encoder, width);
     this.width = width;
-    this.names =
-        names.stream()
-            .filter(name -> !name.isEmpty())
-            .map(name -> name.getBytes(UTF_8))
-            .mapToInt(name -> outline(name, 0, name.length))
-            .sorted()
-            .toArray();
+    this.names = new NameFilter(names.stream());
   }
 
   /** Returns false, having written nothing, to decline the current row. */
@@ -52,23 +42,9 @@ final class PlainLines {
     while (first < width && row.isNull(first)) {
       first++;
     }
-    return first == width || isDoubtful(first) || isName(first);
-  }
-
-  private boolean isName(int cell) {
-    return Arrays.binarySearch(names, outline(row.bytes(), row.start(cell), row.end(cell))) >= 0;
-  }
-
-  /** A hash that all spellings of a name share, since it is of only ASCII's letters and digits. */
-  private static int outline(byte[] text, int from, int to) {
-    int hash = 0;
-    for (int at = from; at < to; at++) {
-      int lower = text[at] | ' ';
-      if ((lower >= 'a' && lower <= 'z') || (text[at] >= '0' && text[at] <= '9')) {
-        hash = 31 * hash + lower;
-      }
-    }
-    return hash;
+    return first == width
+        || isDoubtful(first)
+        || names.mayHave(row.bytes(), row.start(first), row.end(first));
   }
 
   private boolean isDoubtful(int cell) {
