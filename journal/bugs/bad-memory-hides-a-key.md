@@ -15,7 +15,7 @@ A copy that fails a check stops and is rebuilt, and the look-up goes to the next
 
 **Cost.** One of the filter's bits in 256, 8 bytes a bucket, and a few instructions a key. The time was not measured.
 
-**Limits.** Parity misses an even number of flips within one block of 32 bytes. The maxima of rising keys, which look-ups do not use, have no check. Nor do values on their way through the heap.
+**Limits.** Parity misses an even number of flips within one block of 32 bytes. Values on their way through the heap have no check. The maxima of rising keys [got one later](spoiled-maxima-on-a-lone-node.md).
 
 **The scrubber** does read the index through the page cache, as its code shows, so it misses damage beneath a cached page. That was left as it is.
 Such a block fails its checksum when it is next read from the disk, and the index can be rebuilt from the rows. So finding it late costs time, and no answer.

@@ -26,4 +26,4 @@ Once it has passed n + 100, it must serve that position to its own job in the fi
 
 A random part in the first number would make such a meeting unlikely. But it must be wider than a cluster's rows, and then a later restore numbers lower even with right clocks. A position that names its cluster would break every job that follows the manual.
 
-`RestoredNumbersTest.aBackupFromAheadOfTheClock…` stays, as a stated limit. Since 0.8.0 [any start above the next number](../positions.md) is refused, with no margin.
+[A random step](../stated-limits.md#two-restores) was later added where there is room for one. Since 0.8.0 [any start above the next number](../positions.md) is refused, with no margin.

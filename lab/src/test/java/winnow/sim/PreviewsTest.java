@@ -116,7 +116,7 @@ class PreviewsTest {
   void oneCopyThatMissesOldKeysDecidesNothingAndIsRebuilt() {
     start(5);
     SimNode faulty = t.world.consensus().leader();
-    ((Judging) t.services(faulty).lookup()).indexes().forEach(BadMemory::spoilMaxima);
+    ((Judging) t.services(faulty).lookup()).indexes().forEach(BadMemory::spoilMaximaUnnoticed);
     t.write(0, 100, 2);
     t.world.runFor(3_000);
     assertThat(steps.getFirst().previewed()).isNotNull();

@@ -45,6 +45,18 @@ public final class BadMemory {
     }
   }
 
+  /** The same, with a sum that fits, as for any fault that a copy cannot find by itself. */
+  public static void spoilMaximaUnnoticed(KeyIndex index) {
+    for (Object ofTable : ((Map<?, ?>) read(read(index, "rising"), "byTable")).values()) {
+      ((List<?>) read(ofTable, "maxima")).clear();
+      try {
+        field(ofTable, "sum").setLong(ofTable, (int) read(ofTable, "depth"));
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("sum", e);
+      }
+    }
+  }
+
   /** Returns what takes the filter back to its present bits, whose parity is right. */
   public static Runnable filterAsItIs(KeyIndex index) {
     List<Runnable> steps = new ArrayList<>();
@@ -68,11 +80,15 @@ public final class BadMemory {
 
   private static Object read(Object owner, String name) {
     try {
-      Field field = owner.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(owner);
+      return field(owner, name).get(owner);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(name, e);
     }
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 }

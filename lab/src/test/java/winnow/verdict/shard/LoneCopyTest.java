@@ -51,7 +51,7 @@ class LoneCopyTest {
     numberKeys();
     silence(siblings);
     for (KeyIndex index : court.indexesOn(lone)) {
-      BadMemory.spoilMaxima(index);
+      BadMemory.spoilMaximaUnnoticed(index);
     }
 
     numberKeys();

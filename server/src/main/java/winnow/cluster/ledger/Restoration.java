@@ -2,6 +2,7 @@ package winnow.cluster.ledger;
 
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
@@ -34,18 +35,34 @@ public final class Restoration {
   /** Clears a restore by 0.6.0, which adds one wide gap for each restore in a cluster's descent. */
   private static final long HEAD_START = 8 * WIDE_GAP;
 
+  /**
+   * Half a second's numbers. More could put a later restore lower although all clocks are right.
+   */
+  private static final long CLOCKED_STEP = 500 * NUMBERS_PER_MILLI;
+
+  /** Where the clock is plainly wrong, so that no order is at stake. */
+  private static final long UNCLOCKED_STEP = 16 * WIDE_GAP;
+
   private Restoration() {}
 
   /**
    * Where a restored cluster's own numbers start. The backup cannot say how far the old cluster
    * went on, nor an earlier restore of the same backup, so this is where one would be that had
    * numbered 16 million rows in every second since 2025. That stays below 2^53, and so is exact in
-   * a double, until 2042. It depends on the clock alone, so a later restore numbers higher
-   * whichever backup it takes. If the clock is behind the backup, it is 2^40 above that.
+   * a double, until 2042. It depends on the clock, so a later restore numbers higher whichever
+   * backup it takes. If the clock is behind the backup, it is at least 2^40 above that.
+   *
+   * <p>A wrong clock can give two restores the same time. A random step keeps their numbers apart,
+   * so that a position of one is refused in the other.
    */
-  public static long firstNewSeq(long watermark, long wallMillis) {
-    long byClock = Math.max(0, wallMillis - EPOCH_MILLIS) * NUMBERS_PER_MILLI + HEAD_START;
-    return byClock > watermark ? byClock : watermark + WIDE_GAP;
+  public static long firstNewSeq(long watermark, long wallMillis, RandomGenerator random) {
+    long byClock =
+        HEAD_START
+            + (wallMillis - EPOCH_MILLIS) * NUMBERS_PER_MILLI
+            - random.nextLong(CLOCKED_STEP);
+    return byClock > Math.max(watermark, HEAD_START)
+        ? byClock
+        : Math.max(watermark + WIDE_GAP, HEAD_START) + random.nextLong(UNCLOCKED_STEP);
   }
 
   public static @Nullable String running(Catalog catalog) {

@@ -333,6 +333,9 @@ public final class Core implements Voter.Sink {
   }
 
   private CompletableFuture<Boolean> pinged(int from, MembershipManager.Ping ping) {
+    if (roster.cluster().member(from) == null) {
+      voter.noteStranger(ping.caller().link());
+    }
     if (roster.admits(from, ping.caller())) {
       feed.foundBy(from);
     }

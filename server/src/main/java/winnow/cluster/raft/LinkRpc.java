@@ -29,6 +29,8 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.raft.log.Incarnation;
 import winnow.cluster.raft.log.Incarnations;
 import winnow.cluster.raft.log.Peers;
@@ -49,6 +51,7 @@ public final class LinkRpc implements RaftServerRpc, ServerFactory {
   private final Network network;
   private final Supplier<AddressClaim.Caller> caller;
   private final Ballots ballots;
+  private final Standstills standstills;
   private final LogMachine machine;
   private final Map<Integer, Long> answeredAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Long> reachedAtMillis = new ConcurrentHashMap<>();
@@ -58,7 +61,12 @@ public final class LinkRpc implements RaftServerRpc, ServerFactory {
   private volatile Supplier<@Nullable StandIn> standIn = () -> null;
 
   LinkRpc(
-      Network network, Supplier<AddressClaim.Caller> caller, Ballots ballots, LogMachine machine) {
+      Network network,
+      Supplier<AddressClaim.Caller> caller,
+      Ballots ballots,
+      Standstills standstills,
+      LogMachine machine) {
+    this.standstills = standstills;
     this.network = network;
     this.caller = caller;
     this.ballots = ballots;
@@ -159,7 +167,8 @@ public final class LinkRpc implements RaftServerRpc, ServerFactory {
                 incarnations.of(to),
                 known.equals(told.get(to)) ? Map.of() : known,
                 kind,
-                request.toByteArray()),
+                request.toByteArray(),
+                standstills.toTell()),
             timeoutMillis)
         .whenComplete(
             (_, failure) -> {
@@ -171,13 +180,21 @@ public final class LinkRpc implements RaftServerRpc, ServerFactory {
             reply -> {
               told.put(to, known);
               incarnations.learn(reply.incarnations());
+              standstills.hear(to, reply.uptime());
+              if (isOutranked()) {
+                throw new WinnowException(SqlState.UNAVAILABLE, "this voter has to survey again");
+              }
               return reply.answer();
             });
   }
 
   /** Whether some voter has taken another process for this member. */
   boolean isDisplaced() {
-    return displaced || ballots.incarnations().isOutranked();
+    return displaced || isOutranked();
+  }
+
+  private boolean isOutranked() {
+    return ballots.incarnations().isOutranked();
   }
 
   RestartNote note() {

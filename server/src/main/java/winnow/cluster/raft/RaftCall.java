@@ -1,6 +1,7 @@
 package winnow.cluster.raft;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Request;
 import winnow.cluster.raft.log.Incarnation;
 import winnow.cluster.raft.membership.AddressClaim;
@@ -18,13 +19,17 @@ public record RaftCall(
     Incarnation to,
     Map<Integer, Incarnation> news,
     Kind kind,
-    byte[] request)
+    byte[] request,
+    Standstills.@Nullable Reading uptime)
     implements Request<RaftCall.Reply> {
   /**
    * @param incarnations all that a voter knows, in answer to a candidate or to a caller that takes
    *     it for an earlier process
    */
-  record Reply(byte[] answer, Map<Integer, Incarnation> incarnations) {}
+  record Reply(
+      byte[] answer,
+      Map<Integer, Incarnation> incarnations,
+      Standstills.@Nullable Reading uptime) {}
 
   public enum Kind {
     APPEND,

@@ -83,6 +83,7 @@ public final class RatisServer {
       int self,
       Supplier<AddressClaim.Caller> caller,
       Ballots ballots,
+      Standstills standstills,
       LogMachine machine,
       Voters known,
       boolean founder)
@@ -92,7 +93,7 @@ public final class RatisServer {
     this.machine = machine;
     folder = ballots.folder();
     Parameters transport = new Parameters();
-    rpc = new LinkRpc(host.network(), caller, ballots, machine);
+    rpc = new LinkRpc(host.network(), caller, ballots, standstills, machine);
     transport.put(LinkRpcType.PARAMETER, rpc, LinkRpc.class);
     boolean alone = founder || known.all().equals(List.of(self));
     server =
@@ -254,7 +255,7 @@ public final class RatisServer {
       return failure.toString();
     }
     if (isDisplaced()) {
-      return "another voter knows another process as this member";
+      return "another process may have voted as this member";
     }
     return division.getInfo().isAlive() ? null : "it has shut itself down";
   }

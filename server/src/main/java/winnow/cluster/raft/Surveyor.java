@@ -80,12 +80,19 @@ public final class Surveyor {
   /** Going on without a voter is safe at any time, but makes that one survey again. */
   private static final long SPARE_AFTER_MILLIS = 5000;
 
+  /**
+   * For so long after its start, a cluster's only member listens for others. If its machine is from
+   * before the cluster grew, their leader calls it twice a second, unless it is cut off.
+   */
+  private static final long LISTEN_MILLIS = 1000;
+
   private final Host host;
   private final Loop loop;
   private final Roster roster;
   private final Incarnations incarnations;
   private final IncarnationFile incarnationFile;
   private final boolean acceptsDamage;
+  private final long listensUntilMillis;
   private final BiConsumer<RecoveryPoint, Survey> onFloor;
   private final Runnable onOutranked;
   private final Map<Integer, Boolean> stored = new HashMap<>();
@@ -124,6 +131,7 @@ public final class Surveyor {
     incarnations = roster.incarnations();
     incarnationFile = new IncarnationFile(host, incarnations);
     acceptsDamage = Voter.acceptsDamage(host);
+    listensUntilMillis = host.nowMillis() + LISTEN_MILLIS;
   }
 
   /**
@@ -174,6 +182,17 @@ public final class Surveyor {
    */
   void expect(List<String> seeds) {
     unheardSeeds.addAll(seeds);
+  }
+
+  /** A member that the folder does not know has called, so a sole voter's folder is an old one. */
+  void noteStranger(String link) {
+    if (rounds != null && alone) {
+      unheardSeeds.add(link);
+    }
+  }
+
+  private boolean isListening() {
+    return alone && roster.others().isEmpty() && host.nowMillis() < listensUntilMillis;
   }
 
   boolean isBusy() {
@@ -324,7 +343,7 @@ public final class Surveyor {
     if (floor.isEmpty() && acceptsDamage && strangers().isEmpty()) {
       floor = polled.floorOfSurvivor();
     }
-    if (floor.isPresent() && !fearsLoss(polled) && forgetful(polled).isEmpty()) {
+    if (floor.isPresent() && !isListening() && !fearsLoss(polled) && forgetful(polled).isEmpty()) {
       rounds = null;
       var _ = incarnationFile.keep();
       onFloor.accept(floor.get(), polled);

@@ -83,6 +83,7 @@ final class Voter {
   private final RestartNote note;
   private final NoteHandover handover;
   private final WitnessWatch witnessWatch;
+  private final Standstills standstills;
   private final Sink sink;
   private final Surveyor surveyor;
   private final PairWatch pairWatch;
@@ -126,6 +127,7 @@ final class Voter {
     surveyor = new Surveyor(host, loop, roster, this::surveyed, this::outranked);
     handover = new NoteHandover(host, incarnations, note);
     witnessWatch = new WitnessWatch(host, loop, roster, note);
+    standstills = new Standstills(host, self, incarnations);
     pairWatch = new PairWatch(host, loop, roster);
     acceptsDamage = acceptsDamage(host);
     Gauge.builder("winnow.ledger.current", () -> isCurrentOrNoVoter() ? 1 : 0)
@@ -139,6 +141,11 @@ final class Voter {
   /** See {@link Surveyor#expect}. Call it before {@link #start}. */
   void expect(List<String> seeds) {
     loop.execute(() -> surveyor.expect(seeds));
+  }
+
+  /** See {@link Surveyor#noteStranger}. */
+  void noteStranger(String link) {
+    loop.execute(() -> surveyor.noteStranger(link));
   }
 
   /**
@@ -220,6 +227,7 @@ final class Voter {
           host.network().listen(Surveyor.GivenUp.class, loop, (_, word) -> heed(word));
           surveyor.serve(this::mayVote);
           Reachability.serve(host);
+          standstills.serve();
           calledAtMillis = host.nowMillis();
           if (founder) {
             run(LogStatus.EMPTY, true);
@@ -272,6 +280,7 @@ final class Voter {
     calledAtMillis = host.nowMillis();
     incarnations.learn(self, call.to());
     incarnations.learn(call.news());
+    standstills.hear(from, call.uptime());
     RatisServer running = server;
     if (running == null || running.trouble() != null) {
       wake();
@@ -294,7 +303,7 @@ final class Voter {
       }
       boolean tells = call.kind() == RaftCall.Kind.VOTE || !call.to().equals(running.incarnation());
       return CompletableFuture.completedFuture(
-          new RaftCall.Reply(reply, tells ? incarnations.all() : Map.of()));
+          new RaftCall.Reply(reply, tells ? incarnations.all() : Map.of(), standstills.toTell()));
     } catch (IOException | RuntimeException refused) {
       throw new WinnowException(SqlState.UNAVAILABLE, "Raft refused: " + refused, null, refused);
     } finally {
@@ -497,7 +506,8 @@ final class Voter {
       run = ballots.run();
       Voters known = behind ? Voters.NONE : own.voters();
       RatisServer started =
-          new RatisServer(host, loop, self, roster::caller, ballots, machine, known, founder);
+          new RatisServer(
+              host, loop, self, roster::caller, ballots, standstills, machine, known, founder);
       trust = own.trust();
       server = started;
       watch = new LeaderWatch(host, loop, started, incarnations, roster::cluster, this::testify);
@@ -512,6 +522,9 @@ final class Voter {
     RatisServer running = server;
     if (running != null && !trustsLeader()) {
       running.checkTermIsRecorded();
+    }
+    if (running != null) {
+      standstills.ask(running.voters());
     }
     restIfTroubled();
     watchPair();

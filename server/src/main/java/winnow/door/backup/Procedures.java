@@ -294,7 +294,7 @@ public final class Procedures {
   private long firstNewSeq(long oldWatermark) {
     LedgerState state = node.ledger().state();
     return Restoration.firstNewSeq(
-        Math.max(oldWatermark, state.watermark()), node.host().wallMillis());
+        Math.max(oldWatermark, state.watermark()), node.host().wallMillis(), node.host().random());
   }
 
   /** Adds a part's rows as any feed would, apart from the first so many. */

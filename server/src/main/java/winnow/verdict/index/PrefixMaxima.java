@@ -1,5 +1,7 @@
 package winnow.verdict.index;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A prefix is a key's first {@code depth} bytes. The depth falls whenever there are too many
  * prefixes, so it comes to rest where the table's feeds, days or venues differ. Keys are cut short
  * before they are compared, which can only make one seem not to rise.
+ *
+ * <p>Bad memory here would let a resend win. So each use ends by checking a sum of all maxima.
  */
 final class PrefixMaxima {
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
   private static final int MAX_KEY_BYTES = 96;
   private static final int MAX_PREFIXES = 4096;
   private static final int BYTES_PER_ARRAY = 24;
@@ -33,6 +38,9 @@ final class PrefixMaxima {
   private long credit;
   private long bytes;
 
+  /** Of the depth and the maxima's hashes. It changes by differences, so damage stays in it. */
+  private long sum;
+
   PrefixMaxima() {
     this(new Stored(MAX_KEY_BYTES, FIRST_CREDIT, List.of()));
   }
@@ -42,10 +50,26 @@ final class PrefixMaxima {
     credit = stored.credit;
     maxima = new ArrayList<>(stored.maxima);
     maxima.forEach(maximum -> bytes += BYTES_PER_ARRAY + maximum.length);
+    sum = actualSum();
   }
 
   Stored store() {
+    check();
     return new Stored(depth, credit, List.copyOf(maxima));
+  }
+
+  private long actualSum() {
+    long actual = depth;
+    for (byte[] maximum : maxima) {
+      actual += HASHER.hashBytesToLong(maximum);
+    }
+    return actual;
+  }
+
+  private void check() {
+    if (actualSum() != sum) {
+      throw Damage.inMemory("list of rising keys");
+    }
   }
 
   long bytes() {
@@ -68,6 +92,7 @@ final class PrefixMaxima {
         set(place, Arrays.copyOfRange(keys, starts[row], starts[row] + length(keys, starts, row)));
       }
     }
+    check();
   }
 
   /** Notes which of rows {@code [from, to)} are above their prefix's maximum, or have none. */
@@ -78,6 +103,7 @@ final class PrefixMaxima {
           (row > from && rose[row - 1] && follows(keys, starts, shared, row))
               || placeOf(keys, starts[row], length(keys, starts, row)) >= 0;
     }
+    check();
   }
 
   /**
@@ -97,13 +123,16 @@ final class PrefixMaxima {
     Arrays.setAll(shared, i -> Arrays.mismatch(maxima.get(i), maxima.get(i + 1)));
     int[] sorted = shared.clone();
     Arrays.sort(sorted);
+    sum -= depth;
     depth = sorted[maxima.size() / 2 - 1];
+    sum += depth;
     int kept = 0;
     for (int i = 0; i < maxima.size(); i++) {
       if (i == shared.length || shared[i] < depth) {
         maxima.set(kept++, maxima.get(i));
       } else {
         bytes -= BYTES_PER_ARRAY + maxima.get(i).length;
+        sum -= HASHER.hashBytesToLong(maxima.get(i));
       }
     }
     maxima.subList(kept, maxima.size()).clear();
@@ -145,8 +174,11 @@ final class PrefixMaxima {
   }
 
   private void set(int place, byte[] maximum) {
+    sum += HASHER.hashBytesToLong(maximum);
     if (place > 0 && havePrefix(maxima.get(place - 1), maximum, 0, maximum.length)) {
-      bytes += maximum.length - maxima.set(place - 1, maximum).length;
+      byte[] passed = maxima.set(place - 1, maximum);
+      bytes += maximum.length - passed.length;
+      sum -= HASHER.hashBytesToLong(passed);
       return;
     }
     maxima.add(place, maximum);

@@ -115,7 +115,13 @@ class IncarnationsTest {
     AddressClaim.Caller caller = new AddressClaim.Caller(first.link(), -1);
     RaftCall call =
         new RaftCall(
-            caller, Incarnation.NONE, Incarnation.NONE, Map.of(), RaftCall.Kind.VOTE, new byte[0]);
+            caller,
+            Incarnation.NONE,
+            Incarnation.NONE,
+            Map.of(),
+            RaftCall.Kind.VOTE,
+            new byte[0],
+            null);
     tell(leader, second, Map.of(first.id(), OF_COPY));
 
     assertThatThrownBy(() -> first.call(second, call)).hasMessageContaining("already runs");

@@ -185,6 +185,32 @@ class OldDiskTest {
     }
   }
 
+  /** It has neither seeds nor a record, and Raft no longer calls it. */
+  @Test
+  void suchAFounderWaitsForAStrangerThatCallsWhileItListens() {
+    try (TestCluster cluster =
+        new TestCluster(folder, 1, 1, Map.of("ledger.voter_away_ms", "1000"))) {
+      TestNode founder = cluster.node(0);
+      Path old = founder.backUp();
+      TestNode second = cluster.add("");
+      cluster.add("");
+      cluster.add("");
+      awaitState(second, state -> state.cluster().active().size() == 4);
+      awaitState(second, state -> state.cluster().voters().size() == 3);
+      founder.stop();
+      awaitState(second, state -> state.cluster().voters().equals(List.of(2, 3, 4)));
+      long version = write(second, 5);
+      founder.restore(old);
+      founder.holdClock(true);
+      founder.start();
+      await("the end of its survey", founder::runsRaft);
+      founder.holdClock(false);
+
+      assertThat(version(founder)).isEqualTo(version);
+      assertThat(write(second, 1)).isGreaterThan(version);
+    }
+  }
+
   /**
    * Three voters become five, so F is 2. Two come back from copies, and the third is as if it had
    * been down since. Their logs agree, and only one of them has a record or a seed that knows

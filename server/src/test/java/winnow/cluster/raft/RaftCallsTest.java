@@ -277,6 +277,7 @@ class RaftCallsTest {
             1,
             () -> new AddressClaim.Caller("", -1),
             ballots,
+            new Standstills(host, 1, ballots.incarnations()),
             machine,
             known,
             false);

@@ -235,6 +235,7 @@ class SurveyHistoriesTest {
           .contains("impossible: 1 trusts its note");
     }
 
+    /** The model has no clocks, so {@link Standstills} would see no gap. */
     @Test
     void aMachineThatWasSavedWhileItsVoterRanCanLoseAnEntry() {
       String commit = "2 stands; 2 gets the vote of 1; 2 wins; 2 appends to 1";

@@ -3,6 +3,7 @@ package winnow.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.DataInputStream;
@@ -20,10 +21,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import winnow.TestPorts;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskCalls;
+import winnow.base.host.Host;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
 import winnow.base.host.Message;
@@ -51,6 +54,7 @@ public final class TestNode {
   public final Path folder;
   final DiskCalls diskCalls = new DiskCalls();
   private final TestCluster cluster;
+  private final AtomicLong skippedMillis = new AtomicLong();
   private int boots;
   private String zone;
   private String link = TestPorts.freeAddress();
@@ -61,6 +65,7 @@ public final class TestNode {
   private Thread starter;
   private volatile VoterRecord openRecord;
   private volatile boolean hitGate;
+  private volatile boolean holdsClock;
   private volatile Runnable beforeMark = () -> {};
   private volatile Duration termDelay = Duration.ZERO;
   private volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
@@ -175,7 +180,7 @@ public final class TestNode {
                   try {
                     RaftLedger running =
                         RaftLedger.start(
-                            host,
+                            withOwnClock(host),
                             new NodePaths(folder, null, memory()),
                             record,
                             place,
@@ -190,6 +195,25 @@ public final class TestNode {
                     started.completeExceptionally(failure);
                   }
                 });
+  }
+
+  /** Moves its monotonic clock ahead, and so leaves the other nodes' behind. */
+  void skip(long millis) {
+    skippedMillis.addAndGet(millis);
+  }
+
+  /** Keeps its monotonic clock at its start, so that no wait of its own ends. */
+  void holdClock(boolean held) {
+    holdsClock = held;
+  }
+
+  private Host withOwnClock(Host host) {
+    return Reflection.newProxy(
+        Host.class,
+        (_, method, arguments) ->
+            method.getName().equals("nowMillis")
+                ? (Object) (holdsClock ? 0 : host.nowMillis() + skippedMillis.get())
+                : method.invoke(host, arguments));
   }
 
   void start() {

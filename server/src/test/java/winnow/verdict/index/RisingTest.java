@@ -1,6 +1,7 @@
 package winnow.verdict.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +67,24 @@ class RisingTest {
       }
     }
     assertThat(risen).isGreaterThan(20);
+  }
+
+  @Test
+  void anyFlippedBitOfAMaximumFailsEveryUse() {
+    BytesColumn keys = BytesColumn.of("a17", "b42");
+    for (int bit = 0; bit < 6 * Byte.SIZE; bit++) {
+      PrefixMaxima maxima = new PrefixMaxima();
+      boolean[] rose = new boolean[2];
+      maxima.raise(keys.data(), keys.offsets(), null, 0, 2, rose);
+      maxima.store().maxima().get(bit / 24)[bit / 8 % 3] ^= (byte) (1 << bit % 8);
+
+      assertThatThrownBy(() -> maxima.compare(keys.data(), keys.offsets(), null, 0, 2, rose))
+          .hasMessageContaining("damaged");
+      assertThatThrownBy(() -> maxima.raise(keys.data(), keys.offsets(), null, 0, 2, rose))
+          .hasMessageContaining("damaged");
+      maxima.halve();
+      assertThatThrownBy(maxima::store).hasMessageContaining("damaged");
+    }
   }
 
   @Test
