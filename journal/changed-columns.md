@@ -41,7 +41,7 @@ Now every scan has today's types, and the planner casts a column to the type tha
 ## No fence
 
 A change that can forbid a write makes every writer check its rows again. These changes forbid none: rows that were checked against the old columns fit the new ones, by `Table.takesRowsOf`.
-So the statement only outlasts the leases, as `ADD COLUMN` does, and no feed waits for it.
+So the statement only outlasts the leases, as `ADD COLUMN` does, and no feed waits for it. That was wrong for a drop and for a default, which [now set a fence](bugs/pipeline-escapes-a-column-change.md).
 
 Three nodes and their clients shared four cores of a busy machine, in one run. Six feeds sent batches of 5,000 rows by COPY as fast as they could, 383,000 rows/s in all, beside a look-up and a grouped sum.
 These are the longest statements, in seconds, from each change's start until 2 s after it. None failed, and three queries gave the same answers afterwards at four earlier watermarks.

@@ -1,6 +1,7 @@
 package winnow.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -61,6 +62,29 @@ class ChangedColumnsBackupTest {
       assertThat(rows(db, "SELECT n, note FROM t WHERE id > 4 ORDER BY id"))
           .containsExactly("9|2024-01-02", "9|", "9|2024-01-02");
       assertThat(run(old.endpoints(), "verify")).endsWith("exit 0");
+    }
+  }
+
+  @Test
+  void oneTableRestoresWithTheLongestDefaults() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (EmbeddedNode node = EmbeddedNode.start(dir.resolve("node"));
+        Connection db = node.connect(0)) {
+      String longest = "'" + "a".repeat(1024) + "'";
+      execute(
+          db,
+          "CREATE TABLE t (id int PRIMARY KEY, y bytea DEFAULT %s, s text DEFAULT %1$s)"
+              .formatted(longest));
+      assertThat(run(node.endpoints(), "backup", backup)).endsWith("exit 0");
+
+      assertThat(run(node.endpoints(), "restore", backup, "--table=t", "--as=u"))
+          .endsWith("exit 0");
+
+      execute(db, "INSERT INTO u (id) VALUES (1)");
+      assertThat(rows(db, "SELECT length(y), length(s) FROM u")).containsExactly("1024|1024");
+      assertThatThrownBy(
+              () -> execute(db, "ALTER TABLE u ALTER y SET DEFAULT 'a" + longest.substring(1)))
+          .hasMessageContaining("a default");
     }
   }
 

@@ -29,7 +29,6 @@ public sealed interface CatalogCommand extends Command
   default boolean canForbidWrites() {
     return !(this instanceof StagingCommand.Publish
         || this instanceof AddColumn
-        || this instanceof ColumnCommand
         || this instanceof RelationCommand.RetypeView
         || this instanceof Require
         || (this instanceof SetProperty set && TableSources.owns(set.name()))

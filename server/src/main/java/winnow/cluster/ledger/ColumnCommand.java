@@ -18,6 +18,16 @@ public sealed interface ColumnCommand extends CatalogCommand {
 
   String column();
 
+  /** Whether a statement that lacks this command would store other values than it should. */
+  static boolean changesValues(CatalogCommand command) {
+    return command instanceof DropColumn || command instanceof SetDefault;
+  }
+
+  @Override
+  default boolean canForbidWrites() {
+    return changesValues(this);
+  }
+
   /** The sequence number is the next to be given. */
   Table change(Table old, int position, long nextSeq);
 

@@ -57,9 +57,9 @@ public final class CatalogRefill {
   /**
    * Blocks until all is in the ledger.
    *
-   * @param keptRoles see {@link RestoredIds#items}
+   * @param restorer its role, as for {@link RestoredIds#items}
    */
-  public static void begin(Ledger ledger, BackupCut cut, Set<String> keptRoles) {
+  public static void begin(Ledger ledger, BackupCut cut, String restorer) {
     String backup = cut.name();
     Catalog before = WinnowException.await(ledger.read()).catalog();
     if (Restoration.hasFinished(before, backup)) {
@@ -104,7 +104,7 @@ public final class CatalogRefill {
         properties.entrySet(),
         property -> property.getKey().length() + property.getValue().length(),
         some -> new RestorationCommand.Define(backup, ImmutableMap.copyOf(some)));
-    List<CatalogItem> items = new ArrayList<>(RestoredIds.items(backup, saved, now, keptRoles));
+    List<CatalogItem> items = new ArrayList<>(RestoredIds.items(backup, saved, now, restorer));
     if (isOlder) {
       items.add(new CatalogItem.OfOldRows(OldRows.allBelow(cut.watermark())));
     }

@@ -19,6 +19,7 @@ import winnow.cluster.ledger.catalog.OldCatalog;
 import winnow.cluster.ledger.catalog.StoredRole;
 import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.door.definition.Subscription;
+import winnow.door.session.transaction.LateWrites;
 
 /** What a backup takes from the state at a {@link CutPoint}, for a folder and a bucket alike. */
 public record LedgerCut(LedgerState state) {
@@ -51,6 +52,7 @@ public record LedgerCut(LedgerState state) {
     Catalog allowed = admin ? catalog : withoutPasswords(ChangeLog.without(catalog));
     Map<String, String> properties = new TreeMap<>(allowed.properties());
     properties.keySet().removeIf(name -> name.startsWith("kafka") || LockCommand.owns(name));
+    properties.remove(LateWrites.SETTLED);
     List<Table> tables = tables();
     Map<Long, Long> losers = new TreeMap<>();
     for (Table table : tables) {

@@ -54,7 +54,6 @@ import winnow.door.session.SessionQuery;
 import winnow.door.session.Sessions;
 import winnow.door.session.backend.Outcomes;
 import winnow.door.session.role.Privilege;
-import winnow.door.session.role.Roles;
 import winnow.door.session.syntax.Statement;
 import winnow.query.engine.QueryEngine;
 import winnow.verdict.shard.IndexProgress;
@@ -218,8 +217,7 @@ public final class Procedures {
   }
 
   private void begin(BackupCut cut) {
-    Set<String> kept = Set.copyOf(List.of(Roles.FIRST_ADMIN, session.user()));
-    CatalogRefill.begin(node.ledger(), cut, kept);
+    CatalogRefill.begin(node.ledger(), cut, session.user());
   }
 
   /** Takes one sealed value as a COPY's data. The last argument is its length. */

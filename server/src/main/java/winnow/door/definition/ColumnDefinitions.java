@@ -163,13 +163,17 @@ final class ColumnDefinitions {
   private @Nullable String text(Field field, Cell.@Nullable Literal constant) {
     if (constant == null) {
       return null;
-    } else if (constant.text().length() > MAX_DEFAULT_BYTES) {
-      throw Target.tooLarge("a default", MAX_DEFAULT_BYTES);
     }
     Column value =
         new CellReaders(field.type(), false, edit.session().variables().zone()).valueOf(constant);
     String text = ValueWriter.text(field.type(), ZoneOffset.UTC).string(value, 0);
-    return field.type().kind() == Kind.CHAR ? CharMatcher.is(' ').trimTrailingFrom(text) : text;
+    text = field.type().kind() == Kind.CHAR ? CharMatcher.is(' ').trimTrailingFrom(text) : text;
+    // By the value, so that the stored text is taken again, as by the restore of one table.
+    int size = field.type().kind() == Kind.BYTEA ? text.length() / 2 - 1 : text.length();
+    if (size > MAX_DEFAULT_BYTES) {
+      throw Target.tooLarge("a default", MAX_DEFAULT_BYTES);
+    }
+    return text;
   }
 
   private void change(Table table, ColumnCommand command) {

@@ -121,6 +121,8 @@ public final class Definitions {
       // It may have found its work done by another connection that is not acknowledged yet.
       if (statement.change() instanceof Statement.CreateTable) {
         node.lease().outlastLeases();
+      } else if (statement.change() instanceof Statement.AlterColumns) {
+        node.lease().enforceColumns();
       } else {
         node.lease().enforce();
       }

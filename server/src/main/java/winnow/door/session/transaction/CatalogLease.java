@@ -37,15 +37,22 @@ public final class CatalogLease {
 
   private final Host host;
   private final Ledger ledger;
+  private final LateWrites lateWrites;
   private final AtomicLong endMillis = new AtomicLong(Long.MIN_VALUE);
 
   public CatalogLease(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
+    lateWrites = new LateWrites(host, ledger);
+  }
+
+  LateWrites lateWrites() {
+    return lateWrites;
   }
 
   /** Tells other nodes when this one has their changes. Once for a node. */
   public void serve() {
+    lateWrites.serve();
     host.network()
         .serve(
             AwaitEntry.class,
@@ -59,7 +66,7 @@ public final class CatalogLease {
   /** A linearizable read, which also brings this node's own state up to date. */
   LedgerState renew() {
     long startMillis = host.nowMillis();
-    LedgerState state = WinnowException.await(ledger.read());
+    LedgerState state = WinnowException.await(lateWrites.read());
     endMillis.accumulateAndGet(startMillis + millis(), Math::max);
     return state;
   }
@@ -83,6 +90,14 @@ public final class CatalogLease {
             : 0;
     outlastLeases(tripMillis);
     WinnowException.await(ledger.propose(new OrderCommand.Fence(index)));
+  }
+
+  /** The same after a change that {@link LateWrites} guards. None comes below {@link #LEVEL}. */
+  public void enforceColumns() {
+    if (ledger.state().releases().level() >= LEVEL) {
+      lateWrites.settle();
+    }
+    enforce();
   }
 
   /** Is enough after a change that forbids no write. */

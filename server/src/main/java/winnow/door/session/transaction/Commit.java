@@ -21,6 +21,7 @@ import winnow.cluster.ledger.BacklogWait;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.CatalogCommit.Step;
+import winnow.cluster.ledger.ColumnCommand;
 import winnow.cluster.ledger.EntrySize;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LoadPause;
@@ -212,7 +213,10 @@ final class Commit {
   /** Readers wait for these rows' verdicts, so one who commits again and again waits too. */
   private void showAndEnforce(long endSeq) {
     node.linger(endSeq);
-    if (changes.steps().stream().map(Step::command).noneMatch(CatalogCommand::canForbidWrites)) {
+    List<CatalogCommand> commands = changes.steps().stream().map(Step::command).toList();
+    if (commands.stream().anyMatch(ColumnCommand::changesValues)) {
+      node.lease().enforceColumns();
+    } else if (commands.stream().noneMatch(CatalogCommand::canForbidWrites)) {
       node.lease().outlastLeases();
     } else {
       node.lease().enforce();

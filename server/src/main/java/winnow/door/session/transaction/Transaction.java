@@ -47,8 +47,8 @@ public final class Transaction {
   private @Nullable PendingRows rows;
   private CopiedTables copied = CopiedTables.NONE;
 
-  /** The catalog at its first write. No statement was checked against an earlier one. */
-  private @Nullable Catalog basis;
+  /** As of its first write. */
+  private LateWrites.@Nullable Start basis;
 
   private TransactionStatus status = TransactionStatus.IDLE;
   private long watermark = UNPINNED;
@@ -176,12 +176,13 @@ public final class Transaction {
 
   /** Sees to it that this node knows the tables and roles as of the transaction's start. */
   public void catchUpOnce() {
+    long reads = node.lease().lateWrites().readsBegun();
     // Behind unanswered writes the state is recent enough to try with, and the fence does the rest.
     if (!caughtUp && !node.lease().holds() && pipelined.isEmpty()) {
       catchUp();
     }
     if (basis == null) {
-      basis = node.ledger().state().catalog();
+      basis = new LateWrites.Start(reads, node.ledger().state());
     }
     caughtUp = true;
   }
@@ -611,13 +612,17 @@ public final class Transaction {
     List<Table> tables = changes.size() > 0 ? asTheyAre(rows.written()) : rows.writtenTables();
     Consumer<Catalog> rights = session.writeCheck(rows.writtenTables());
     List<Premise> premises = session.premises();
+    LateWrites.Start start = basis;
     return new RowWrite.Permit(
         session.user(),
-        premises.isEmpty() ? basis : null,
+        premises.isEmpty() && start != null ? start.state().catalog() : null,
         catalog -> {
           Premise.require(premises, catalog);
           tables.forEach(table -> CatalogCommit.requireUnchanged(catalog, table));
           rights.accept(catalog);
+          if (start != null) {
+            tables.forEach(table -> node.lease().lateWrites().require(start, table, catalog));
+          }
         });
   }
 
