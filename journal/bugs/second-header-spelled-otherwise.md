@@ -8,5 +8,6 @@
 
 **Fix.** Both go through `ColumnNames`. A load also took any header in quotes for an export's marked row. It now refuses one if the next line has needless quotes too.
 An export marks a row that has the header's letters in any order.
+A line in which most values name columns, the key among them, counts too, since the second file may have renamed one.
 
 **Tests.** `FileReadingTest.aFileWithTwoReadingsIsRefused` and `SameReadingTest.aFileInDoubtStoresNothing`.

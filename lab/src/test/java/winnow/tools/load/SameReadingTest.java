@@ -102,6 +102,8 @@ class SameReadingTest {
           {'id':'B1','amount':'1.250'}~{'id':'B2','amount':'980'} -> thousands separator
           {'id':'B1','fee':'2093'}~{'id':'B2','fee':'1500','amount':'7.5'} -> Base64
           amount,id~70.25,B701~131.50,B702~12.50,B70 -> may have been cut
+          id,note,hash~B1,a,b~remark,note,id~b,a,B2~ -> header of another file
+          id,note,~B1,a,~Note,ID,~b,B2,~ -> header of another file
           id,note~B1,a~Note,I D~b,B2~ -> header of another file
           id\tamount~B1\t1.250~B2\t980~B3\t13.700~ -> thousands separator
           id,amount~B1,980~B2,'1.250'~ -> thousands separator

@@ -45,21 +45,26 @@ final class HeaderLine {
         && names.equals(valuesOf(row, bytes));
   }
 
-  /** Whether each value names another column. A lone value may well do so by chance. */
+  /**
+   * Whether each value names another column, or most do and the key is among those. A lone value
+   * may well do so by chance.
+   */
   private boolean namesSeveralColumns(RowScanner row, byte[] bytes) {
-    if (!columnNames.mayHave(bytes, row.start(0), row.end(0))) {
+    if (row.values() < 2
+        || !(columnNames.mayHave(bytes, row.start(0), row.end(0))
+            || columnNames.mayHave(bytes, row.start(1), row.end(1)))) {
       return false;
     }
-    Set<String> columns = new HashSet<>();
+    Set<Integer> columns = new HashSet<>();
     for (int at = 0; at < row.values(); at++) {
       int quotes = row.isQuoted(at) && row.end(at) - row.start(at) > 1 ? 1 : 0;
       int from = row.start(at) + quotes;
-      String column = columnFor.apply(new String(bytes, from, row.end(at) - quotes - from, UTF_8));
-      if (table.indexOf(column) < 0 || !columns.add(column)) {
-        return false;
-      }
+      String name = new String(bytes, from, row.end(at) - quotes - from, UTF_8);
+      columns.add(table.indexOf(columnFor.apply(name)));
     }
-    return columns.size() > 1;
+    columns.remove(-1);
+    return columns.size() == row.values()
+        || (2 * columns.size() > row.values() && columns.containsAll(table.key()));
   }
 
   private static Set<ByteBuffer> valuesOf(RowScanner row, byte[] bytes) {

@@ -1,8 +1,12 @@
 package winnow.tools.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +15,7 @@ import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.door.copy.Doubts;
+import winnow.door.copy.NameFilter;
 import winnow.door.message.ColumnNames;
 import winnow.tools.client.Problems;
 import winnow.tools.files.Records.Line;
@@ -24,6 +29,10 @@ final class OtherHeaders {
   private final List<String> known;
 
   private final ColumnNames names;
+  private final NameFilter filter;
+
+  /** What {@link #names} finds for the columns of the key. */
+  private final List<Integer> key;
 
   /** For each of the header's places, what {@link #names} finds for it. */
   private final int[] first;
@@ -47,6 +56,11 @@ final class OtherHeaders {
     Stream<String> others = table == null ? Stream.of() : table.fields().stream().map(Field::name);
     known = Stream.concat(own.stream(), others.filter(name -> inHeader.find(name) < 0)).toList();
     names = namesOf(known);
+    filter = new NameFilter(known.stream());
+    key =
+        table == null
+            ? List.of(-1)
+            : table.key().stream().map(at -> names.find(table.fields().get(at).name())).toList();
     this.first = columns(first);
   }
 
@@ -62,7 +76,9 @@ final class OtherHeaders {
 
   /** A number such as -2024 or 20.24 is no spelling of the name 2024. */
   private int column(@Nullable String name) {
-    return name == null || name.chars().noneMatch(Character::isLetter) ? -1 : names.find(name);
+    return name != null && mayBeName(name) && name.chars().anyMatch(Character::isLetter)
+        ? names.find(name)
+        : -1;
   }
 
   private int[] columns(Line line) {
@@ -86,8 +102,8 @@ final class OtherHeaders {
   }
 
   /**
-   * Takes the lines in order. Throws if one has only names of columns, or in a partial load half of
-   * the header's, and is no {@linkplain #isRepeat repeat}.
+   * Takes the lines in order. Throws if one has only names of columns, or mostly those and the
+   * key's, or in a partial load half of the header's, and is no {@linkplain #isRepeat repeat}.
    */
   void refuse(Line line) {
     Line before = marked;
@@ -110,13 +126,21 @@ final class OtherHeaders {
   }
 
   private boolean looksLikeHeader(Line line) {
-    @Nullable String[] cells = line.cells();
-    if (!partial && column(cells[0]) < 0 && cells[0] != null && !header.contains(cells[0])) {
+    if (Arrays.stream(line.cells()).noneMatch(this::mayBeName)) {
       return false;
     }
-    long found = Arrays.stream(columns(line)).filter(column -> column >= 0).distinct().count();
+    Set<Integer> found =
+        Arrays.stream(columns(line)).filter(column -> column >= 0).boxed().collect(toSet());
     long named = Arrays.stream(first).filter(column -> column >= 0).count();
-    return found > 1 && (partial ? 2 * found : found) >= named;
+    return found.size() > 1
+        && (found.size() >= named
+            || (partial && 2L * found.size() >= named)
+            || (2L * found.size() > named && found.containsAll(key)));
+  }
+
+  private boolean mayBeName(@Nullable String value) {
+    byte[] bytes = value == null ? new byte[0] : value.getBytes(UTF_8);
+    return bytes.length > 0 && filter.mayHave(bytes, 0, bytes.length);
   }
 
   private static WinnowException refusal(Line line) {

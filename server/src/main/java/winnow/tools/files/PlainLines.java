@@ -17,8 +17,8 @@ final class PlainLines {
   private final NameFilter names;
 
   /**
-   * Rows have {@code width} values. One that starts with any of the {@code names} may be a header
-   * again.
+   * Rows have {@code width} values. One that has, among its first two, any of the {@code names} may
+   * be a header again.
    */
   PlainLines(ScannedRows row, RowEncoder encoder, int width, List<String> names) {
     this.row = row;
@@ -44,7 +44,12 @@ final class PlainLines {
     }
     return first == width
         || isDoubtful(first)
-        || names.mayHave(row.bytes(), row.start(first), row.end(first));
+        || mayBeName(first)
+        || (first + 1 < width && mayBeName(first + 1));
+  }
+
+  private boolean mayBeName(int cell) {
+    return !row.isNull(cell) && names.mayHave(row.bytes(), row.start(cell), row.end(cell));
   }
 
   private boolean isDoubtful(int cell) {
