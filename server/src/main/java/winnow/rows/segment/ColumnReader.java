@@ -1,6 +1,5 @@
 package winnow.rows.segment;
 
-import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,32 +29,28 @@ final class ColumnReader {
 
   private final ChunkReader in;
   private final ColumnIndex.Head head;
-  private final LongConsumer onHeapUse;
+  private final DecodedColumn decoded;
 
-  /**
-   * Null while only single rows have been read. Look-ups by key visit every column of every
-   * segment, whose indexes would not fit in the heap together.
-   */
-  private volatile @Nullable ColumnIndex index;
-
-  /** Weak, since dictionaries load quickly, and those of all segments would fill the heap. */
-  private volatile WeakReference<BytesColumn> dictionary = new WeakReference<>(null);
-
-  /**
-   * @param onHeapUse is told how many bytes the index takes, when that is loaded
-   */
   ColumnReader(ChunkReader in, Chunk index, int rows, LongConsumer onHeapUse) {
-    this.in = in;
-    this.head = ColumnIndex.Head.read(in, index);
-    this.onHeapUse = onHeapUse;
+    this(in, new DecodedColumn(ColumnIndex.Head.read(in, index), onHeapUse));
     if (!index.sliced() || head.blocks() != Math.ceilDiv(rows, Segment.WINDOW_ROWS)) {
-      loadIndex();
+      index();
     }
   }
 
+  ColumnReader(ChunkReader in, DecodedColumn decoded) {
+    this.in = in;
+    this.head = decoded.head;
+    this.decoded = decoded;
+  }
+
+  DecodedColumn decoded() {
+    return decoded;
+  }
+
   ColumnIndex index() {
-    ColumnIndex loaded = index;
-    return loaded != null ? loaded : loadIndex();
+    ColumnIndex loaded = decoded.index();
+    return loaded != null ? loaded : decoded.loadIndex(in);
   }
 
   ChunkReader chunks() {
@@ -116,8 +111,10 @@ final class ColumnReader {
   }
 
   BytesColumn dictionary() {
-    BytesColumn entries = dictionary.get();
-    return entries != null ? entries : loadDictionary();
+    BytesColumn entries = decoded.dictionary();
+    return entries != null
+        ? entries
+        : decoded.loadDictionary(() -> readEntries(Selection.range(0, head.entries())));
   }
 
   void verify() {
@@ -132,39 +129,19 @@ final class ColumnReader {
     }
   }
 
-  private synchronized ColumnIndex loadIndex() {
-    ColumnIndex loaded = index;
-    if (loaded == null) {
-      loaded = ColumnIndex.read(in, head);
-      index = loaded;
-      onHeapUse.accept(loaded.heapBytes());
-    }
-    return loaded;
-  }
-
   private int blockAt(int offset) {
-    ColumnIndex loaded = index;
+    ColumnIndex loaded = decoded.index();
     return loaded == null ? offset / Segment.WINDOW_ROWS : loaded.blockAt(offset);
   }
 
   private Block block(int position) {
-    ColumnIndex loaded = index;
+    ColumnIndex loaded = decoded.index();
     return loaded == null ? head.block(in, position) : loaded.blocks().get(position);
   }
 
   private Chunk dictionaryPage(int page) {
-    ColumnIndex loaded = index;
+    ColumnIndex loaded = decoded.index();
     return loaded == null ? head.dictionaryPage(in, page) : loaded.dictionary().get(page);
-  }
-
-  /** Synchronized, so that the threads of one scan get the same object. */
-  private synchronized BytesColumn loadDictionary() {
-    BytesColumn entries = dictionary.get();
-    if (entries == null) {
-      entries = readEntries(Selection.range(0, head.entries()));
-      dictionary = new WeakReference<>(entries);
-    }
-    return entries;
   }
 
   private BytesColumn readEntries(Selection codes) {
@@ -216,7 +193,8 @@ final class ColumnReader {
   }
 
   private void addCoded(LongColumn codes, BytesBlock values, int place) {
-    BytesColumn whole = codes.size() >= ROWS_WORTH_A_DICTIONARY ? dictionary() : dictionary.get();
+    BytesColumn whole =
+        codes.size() >= ROWS_WORTH_A_DICTIONARY ? dictionary() : decoded.dictionary();
     for (int i = 0; i < codes.size(); i++) {
       int code = (int) codes.values()[i];
       if (codes.isNull(i)) {

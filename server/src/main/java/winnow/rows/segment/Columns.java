@@ -10,12 +10,13 @@ import winnow.base.row.WinnowException;
 
 /** Some equally long columns of a file, each opened at its first use. Safe from any thread. */
 final class Columns {
-  private static final long READER_HEAP_BYTES = 200;
+  private static final long READER_HEAP_BYTES = 230;
 
   private final ChunkReader in;
   private final List<Chunk> indexes;
   private final int rows;
   private final AtomicReferenceArray<ColumnReader> readers;
+  private final AtomicReferenceArray<DecodedColumn> decoded;
   private final AtomicLong heapBytes;
 
   Columns(ChunkReader in, List<Chunk> indexes, int rows) {
@@ -23,7 +24,18 @@ final class Columns {
     this.indexes = indexes;
     this.rows = rows;
     this.readers = new AtomicReferenceArray<>(indexes.size());
+    this.decoded = new AtomicReferenceArray<>(indexes.size());
     this.heapBytes = new AtomicLong(200 + Chunk.HEAP_BYTES * indexes.size());
+  }
+
+  /** The same columns through another reader. What it decodes is shared, and counts for both. */
+  Columns(ChunkReader in, Columns same) {
+    this.in = in;
+    this.indexes = same.indexes;
+    this.rows = same.rows;
+    this.readers = new AtomicReferenceArray<>(indexes.size());
+    this.decoded = same.decoded;
+    this.heapBytes = same.heapBytes;
   }
 
   /** About what it takes on the heap, which grows with the columns that have been used. */
@@ -46,12 +58,19 @@ final class Columns {
 
   ColumnReader get(int position) {
     if (readers.get(position) == null) {
-      ColumnReader reader = new ColumnReader(in, indexes.get(position), rows, heapBytes::addAndGet);
-      if (readers.compareAndSet(position, null, reader)) {
+      readers.compareAndSet(position, null, new ColumnReader(in, decoded(position)));
+    }
+    return readers.get(position);
+  }
+
+  private DecodedColumn decoded(int position) {
+    if (decoded.get(position) == null) {
+      ColumnReader first = new ColumnReader(in, indexes.get(position), rows, heapBytes::addAndGet);
+      if (decoded.compareAndSet(position, null, first.decoded())) {
         heapBytes.addAndGet(READER_HEAP_BYTES);
       }
     }
-    return readers.get(position);
+    return decoded.get(position);
   }
 
   Batch read(int[] wanted, Selection selected, Supply supply) {

@@ -2,6 +2,7 @@ package winnow.rows.segment;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -30,6 +31,13 @@ public final class Segment implements Rows, AutoCloseable {
   private final SeqMap seqs;
   private final RoaringBitmap losers;
   private final Columns columns;
+
+  /**
+   * In a stub, what the readers of its cold rows share. They are apart from its own columns, which
+   * must go on refusing what it has left out.
+   */
+  private final @Nullable Columns wholeColumns;
+
   private final Map<Integer, Reach> reaches = new ConcurrentHashMap<>();
   private final long fixedHeapBytes;
   private volatile @Nullable List<Totals> totals;
@@ -43,6 +51,7 @@ public final class Segment implements Rows, AutoCloseable {
     seqs = SegmentFormat.readNumbers(in.borrowBuffer(footer.numbers()));
     losers = SegmentFormat.readFrozen(in.borrowBuffer(footer.frozen()));
     columns = new Columns(in, footer.columns(), footer.rows());
+    wholeColumns = stub == null ? null : new Columns(in, footer.columns(), footer.rows());
     fixedHeapBytes = BASE_HEAP_BYTES + seqs.heapBytes() + losers.getLongSizeInBytes();
   }
 
@@ -53,7 +62,8 @@ public final class Segment implements Rows, AutoCloseable {
     footer = stub.footer;
     seqs = stub.seqs;
     losers = stub.losers;
-    columns = new Columns(in, footer.columns(), footer.rows());
+    columns = new Columns(in, Objects.requireNonNull(stub.wholeColumns));
+    wholeColumns = null;
     fixedHeapBytes = BASE_HEAP_BYTES;
   }
 
@@ -164,6 +174,7 @@ public final class Segment implements Rows, AutoCloseable {
   public long heapBytes() {
     List<Totals> opened = totals;
     long bytes = fixedHeapBytes + columns.heapBytes() + REACH_HEAP_BYTES * reaches.size();
+    bytes += wholeColumns == null ? 0 : wholeColumns.heapBytes();
     for (int i = 0; opened != null && i < opened.size(); i++) {
       bytes += opened.get(i).heapBytes();
     }

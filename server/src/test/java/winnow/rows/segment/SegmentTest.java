@@ -29,6 +29,7 @@ import winnow.base.host.LocalDisk;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
+import winnow.base.row.DictColumn;
 import winnow.base.row.LongColumn;
 import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
@@ -353,6 +354,59 @@ class SegmentTest {
     }
     for (int length = 0; length < good.length; length += 13) {
       assertRefused(Arrays.copyOf(good, length), batch);
+    }
+  }
+
+  @Test
+  void readersOfAStubsColdRowsShareWhatTheyDecode() {
+    Batch batch = Batch.of(longs(900, row -> (long) row), texts(900, row -> "name " + row % 7));
+    byte[] whole;
+    try (Segment segment = write(batch, new RoaringBitmap());
+        DiskFile stub = disk.create("stub", DiskClaim.UNLIMITED)) {
+      segment.writeStub(List.of(0), stub);
+      whole = disk.readAll("segment");
+    }
+    try (Segment stub = Segment.open(disk.open("stub"))) {
+      long unusedBytes = stub.heapBytes();
+      Batch first = stub.with(new Fetched(whole)).read(new int[] {1}, 0, 900);
+      Batch second = stub.with(new Fetched(whole)).read(new int[] {1}, 0, 900);
+
+      assertSame(second, Batch.of(batch.column(1)));
+      assertThat(((DictColumn) second.column(0)).dictionary())
+          .isSameAs(((DictColumn) first.column(0)).dictionary());
+      assertThat(stub.heapBytes()).isGreaterThan(unusedBytes);
+      assertThatThrownBy(() -> stub.read(new int[] {1}, 0, 900)).hasMessageContaining("expired");
+    }
+  }
+
+  private static final class Fetched implements ColdBytes {
+    private final byte[] whole;
+
+    Fetched(byte[] whole) {
+      this.whole = whole;
+    }
+
+    @Override
+    public boolean has(long start, long end) {
+      return true;
+    }
+
+    @Override
+    public void require(long[] bounds) {}
+
+    @Override
+    public void read(long position, byte[] into, int length) {
+      System.arraycopy(whole, (int) position, into, 0, length);
+    }
+
+    @Override
+    public long aheadBytes() {
+      return whole.length;
+    }
+
+    @Override
+    public WinnowException reject(long start, long end) {
+      throw new AssertionError("these bytes are sound");
     }
   }
 
