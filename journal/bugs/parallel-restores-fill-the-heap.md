@@ -9,4 +9,6 @@ The first guess was that `Claim.resize` cuts a claim down to its pool's size. It
 
 **Fix.** A chunk's packed bytes go once they are unpacked, and the rest before the wait. The claim now counts what exceeds the pool, as an overdraft.
 
+The loop that took its batches still held the last one while the next chunk waited. [Every way in](../ways-in-are-counted.md) has that, and the chunk's one claim.
+
 **Tests.** `FullHeapTest.fourTablesOfWideRows…`, whose node ended before the fix, and `PartRowsTest`.

@@ -126,9 +126,26 @@ class SlowClientsTest {
     }
   }
 
+  /** It reads far less in 5 s than makes its socket writable again. */
+  @Test
+  void aSlowButSteadyReaderOutlastsOneThatStoppedLater() throws Exception {
+    Connection db = connect();
+    long earlier = Sql.number(db, DROPS);
+    try (Socket steady = post(SORTED);
+        Socket stopped = post(SORTED)) {
+      while (Sql.number(db, DROPS) == earlier) {
+        steady.getInputStream().skipNBytes(16 << 10);
+        Pause.millis(100);
+      }
+      assertThat(endOf(steady)).endsWith("]}\n" + LAST_CHUNK);
+      assertThat(endOf(stopped)).contains(DROPPED);
+    }
+  }
+
   @Test
   void onlyStalledQueriesThatHoldMemoryAreDroppedAndEachIsToldSo() throws Exception {
     Connection active = cursor(SORTED);
+    long earlier = Sql.number(active, DROPS);
     Connection stalled = cursor(SORTED);
     Connection stalledScan = cursor("TABLE t");
     Sql.rows(stalled, "FETCH c");
@@ -140,7 +157,7 @@ class SlowClientsTest {
             .copyOut("COPY (" + SORTED + ") TO STDOUT");
     try (Socket sorted = post(SORTED);
         Socket scan = post("TABLE t")) {
-      for (int looks = 0; looks < 200 && Sql.number(active, DROPS) < 3; looks++) {
+      for (int looks = 0; looks < 200 && Sql.number(active, DROPS) < earlier + 3; looks++) {
         assertThat(Sql.rows(active, "FETCH 10 FROM c")).hasSize(10);
         Pause.millis(100);
       }

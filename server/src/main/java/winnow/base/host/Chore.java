@@ -1,7 +1,5 @@
 package winnow.base.host;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import winnow.base.row.Effort;
 
@@ -10,8 +8,7 @@ import winnow.base.row.Effort;
  * HeapRoom}. It cannot be refused, so it outwaits the queries in its way, which can.
  */
 public final class Chore extends Effort {
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
-  private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long PATIENCE_MILLIS = 15_000;
 
   private Chore() {}
 
@@ -29,10 +26,7 @@ public final class Chore extends Effort {
 
   @Override
   protected void findHeap(long bytes) {
-    long start = System.nanoTime();
-    while (!HeapRoom.admits(bytes) && System.nanoTime() - start < PATIENCE_NANOS) {
-      LockSupport.parkNanos(REST_NANOS);
-    }
+    var _ = HeapRoom.await(() -> HeapRoom.admits(bytes), PATIENCE_MILLIS);
   }
 
   @Override

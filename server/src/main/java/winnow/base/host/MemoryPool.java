@@ -30,6 +30,11 @@ public class MemoryPool {
   /** Who overdrew last. It is set whenever the balance is negative, and changes under the lock. */
   private volatile @Nullable Claim debtor;
 
+  private final AtomicInteger waiters = new AtomicInteger();
+
+  /** When a wait last succeeded, or the first of the present ones began. */
+  private volatile long servedNanos;
+
   public MemoryPool(long bytes) {
     capacity = units(bytes);
     free = new Balance(capacity);
@@ -94,7 +99,10 @@ public class MemoryPool {
       return true;
     }
 
-    /** Makes the claim this large if there is room within the time. An interrupt cancels. */
+    /**
+     * Makes the claim this large if there is room within the time. One that is larger than the pool
+     * counts in full, and so has the pool to itself. An interrupt cancels.
+     */
     public boolean awaitResize(long bytes, long waitMillis) {
       int wanted = units(bytes - allowance);
       int before = held.get();
@@ -102,48 +110,63 @@ public class MemoryPool {
       if (more <= 0) {
         return tryResize(bytes);
       }
-      if (wanted > capacity) {
+      boolean taken = (before > 0 || !free.hasQueuedThreads()) && free.tryAcquire(more);
+      if (!taken && !await(this, before == 0, more, waitMillis)) {
         return false;
-      }
-      try {
-        boolean taken =
-            before == 0
-                ? free.tryAcquire(more, waitMillis, TimeUnit.MILLISECONDS)
-                : free.tryAcquire(more) || overdraw(this, more, waitMillis);
-        if (!taken) {
-          return false;
-        }
-      } catch (InterruptedException interrupt) {
-        throw new WinnowException(SqlState.CANCELED, "canceling statement", null, interrupt);
       }
       held.addAndGet(more);
       return true;
     }
 
-    /** Makes the claim this large, or as large as the pool, waiting a while for room. */
+    /** Makes the claim this large, waiting a while for room. */
     public void resize(long bytes) {
-      if (!awaitResize(Math.min(bytes, capacityBytes() + allowance), WAIT_MILLIS)) {
+      if (!awaitResize(bytes, WAIT_MILLIS)) {
         throw exhausted();
       }
     }
 
-    /** As {@link #resize}, but what exceeds the pool counts too, as an overdraft. */
-    public void resizeBeyondPool(long bytes) {
-      resize(bytes);
-      int more = units(bytes - allowance) - held.get();
-      try {
-        if (more > 0 && !overdraw(this, more, WAIT_MILLIS)) {
-          throw exhausted();
-        }
-      } catch (InterruptedException interrupt) {
-        throw new WinnowException(SqlState.CANCELED, "canceling statement", null, interrupt);
-      }
-      held.addAndGet(Math.max(0, more));
+    /** Whether it holds some while others wait, none of whom has been served for so long. */
+    public boolean holdsUpOthers(long millis) {
+      return held.get() > 0
+          && waiters.get() > 0
+          && System.nanoTime() - servedNanos >= TimeUnit.MILLISECONDS.toNanos(millis);
     }
 
     @Override
     public void close() {
       release(held.getAndSet(0));
+    }
+  }
+
+  private boolean await(Claim claim, boolean isEmpty, int units, long waitMillis) {
+    if (waiters.getAndIncrement() == 0) {
+      servedNanos = System.nanoTime();
+    }
+    try {
+      boolean taken =
+          isEmpty ? takeInTurn(claim, units, waitMillis) : overdraw(claim, units, waitMillis);
+      if (taken) {
+        servedNanos = System.nanoTime();
+      }
+      return taken;
+    } catch (InterruptedException interrupt) {
+      throw new WinnowException(SqlState.CANCELED, "canceling statement", null, interrupt);
+    } finally {
+      waiters.decrementAndGet();
+    }
+  }
+
+  private boolean takeInTurn(Claim claim, int units, long waitMillis) throws InterruptedException {
+    int within = Math.min(units, capacity);
+    if (!free.tryAcquire(within, waitMillis, TimeUnit.MILLISECONDS)) {
+      return false;
+    }
+    boolean taken = false;
+    try {
+      taken = within == units || overdraw(claim, units - within, waitMillis);
+      return taken;
+    } finally {
+      release(taken ? 0 : within);
     }
   }
 

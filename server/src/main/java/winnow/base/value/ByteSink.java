@@ -27,6 +27,11 @@ public final class ByteSink {
     size = newSize;
   }
 
+  /** Makes room for so many more bytes in one step. */
+  public void reserve(int length) {
+    size = extend(length);
+  }
+
   public void put(int oneByte) {
     int at = extend(1);
     bytes[at] = (byte) oneByte;

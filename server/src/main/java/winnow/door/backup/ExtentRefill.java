@@ -1,6 +1,8 @@
 package winnow.door.backup;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
@@ -62,23 +64,33 @@ public final class ExtentRefill {
    */
   public static long store(
       Host host, Ledger ledger, String backup, Table table, PartRows part, long maxBytes) {
-    long stored = 0;
-    for (Batch batch = part.next(); batch != null; ) {
-      ExtentRefill extent = new ExtentRefill(host, ledger, backup, table);
-      try {
-        for (; batch != null && !extent.isFull(maxBytes); batch = part.next()) {
-          extent.add(batch, part);
-        }
-        extent.place();
-      } catch (RuntimeException failure) {
-        // Nothing waits for this: the end of the restore forgets whatever is still open.
-        CatalogRefill.propose(
-            ledger, new RestorationCommand.Within(backup, new ExtentCommand.Close(extent.id)));
-        throw failure;
-      }
-      stored += extent.seqs.rows();
+    Deque<ExtentRefill> open = new ArrayDeque<>(1);
+    long[] stored = {0};
+    try {
+      part.forEach(
+          batch -> {
+            if (!open.isEmpty() && open.element().isFull(maxBytes)) {
+              open.element().place();
+              open.remove();
+            }
+            if (open.isEmpty()) {
+              open.add(new ExtentRefill(host, ledger, backup, table));
+            }
+            open.element().add(batch, part);
+            stored[0] += batch.rows();
+          });
+      open.forEach(ExtentRefill::place);
+    } catch (RuntimeException failure) {
+      open.forEach(ExtentRefill::abandon);
+      throw failure;
     }
-    return stored;
+    return stored[0];
+  }
+
+  /** Nothing waits for this: the end of the restore forgets whatever is still open. */
+  private void abandon() {
+    var close = new RestorationCommand.Within(backup, new ExtentCommand.Close(id));
+    var _ = CatalogRefill.propose(ledger, close);
   }
 
   private boolean isFull(long maxBytes) {
@@ -103,8 +115,13 @@ public final class ExtentRefill {
       }
       seqs.add(numbers[row]);
     }
+    boolean isHuge = unsentBytes >= 3L * PartChunk.TARGET_BYTES;
     if (unsentBytes >= PartChunk.TARGET_BYTES) {
       send();
+    }
+    if (isHuge) {
+      // It must not outlast the memory of its chunk.
+      awaitHolders();
     }
   }
 

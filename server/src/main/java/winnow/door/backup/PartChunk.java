@@ -14,9 +14,9 @@ import winnow.base.row.SeqMap;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
-import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
+import winnow.door.copy.ReaderMemory;
 import winnow.door.copy.Target;
 
 /**
@@ -54,9 +54,10 @@ public record PartChunk(SeqMap seqs, RoaringBitmap losers, int plainBytes, byte[
     return chunk;
   }
 
-  Batches rows(Target target, ClientMemory memory) {
+  Batches rows(Target target, ReaderMemory paid) {
+    ReaderMemory.awaitHeap(plainBytes);
     var plain = new ByteArrayInputStream(Zstd.decompress(packed, plainBytes));
-    return new CopyReader(plain::read, target, BINARY, ZoneOffset.UTC, memory);
+    return new CopyReader(plain::read, target, BINARY, ZoneOffset.UTC, paid);
   }
 
   PartChunk withoutRows() {

@@ -5,13 +5,13 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.ClientMemory;
+import winnow.door.copy.ReaderMemory;
 import winnow.door.copy.SourceStream;
 import winnow.door.copy.Target;
 import winnow.query.exec.vector.Streams;
@@ -20,8 +20,7 @@ import winnow.query.exec.vector.Streams;
 public final class PartRows implements Batches {
   private final DataInputStream part;
   private final Target target;
-  private final ClientMemory memory;
-  private final MemoryPool.Claim claim;
+  private final ReaderMemory paid;
   private final long fromSeq;
   private @Nullable PartChunk chunk;
   private Batches rows = () -> null;
@@ -32,16 +31,15 @@ public final class PartRows implements Batches {
   public PartRows(ByteSource source, Target target, ClientMemory memory, long fromSeq) {
     this.part = new DataInputStream(new SourceStream(source));
     this.target = target.forSavedRows();
-    this.memory = memory;
     this.fromSeq = fromSeq;
-    claim = memory.writing().claim(0);
+    paid = new ReaderMemory(memory);
   }
 
   @Override
   public @Nullable Batch next() {
     while (true) {
       Batch batch = rows.next();
-      if (batch == null && !nextChunk()) {
+      if (batch == null && !paid.read(this::nextChunk)) {
         return null;
       }
       if (batch != null) {
@@ -85,9 +83,7 @@ public final class PartRows implements Batches {
   }
 
   private boolean nextChunk() {
-    rows.close();
-    // Nothing of the last chunk may stay on the heap once its memory is given back.
-    rows = () -> null;
+    close();
     try {
       if (chunk == null) {
         PartChunk.skipHeader(part);
@@ -99,14 +95,13 @@ public final class PartRows implements Batches {
         requireWellFormed(part.read() < 0);
         return false;
       }
-      claim.close();
-      claim.resizeBeyondPool(2L * length + PartChunk.TARGET_BYTES);
+      paid.holdChunk(2L * length + PartChunk.TARGET_BYTES);
       chunk = PartChunk.read(part, length);
     } catch (IOException cutOff) {
       throw new WinnowException(SqlState.BAD_FILE, "the part of the backup ends too soon");
     }
-    claim.resizeBeyondPool((long) chunk.packed().length + chunk.plainBytes());
-    rows = chunk.rows(target, memory);
+    paid.holdChunk((long) chunk.packed().length + chunk.plainBytes());
+    rows = chunk.rows(target, paid);
     chunk = chunk.withoutRows();
     end = 0;
     return true;
@@ -118,10 +113,11 @@ public final class PartRows implements Batches {
     }
   }
 
+  /** Nothing of the last chunk may stay on the heap once its memory is given back. */
   @Override
   public void close() {
     rows.close();
     rows = () -> null;
-    claim.close();
+    paid.close();
   }
 }

@@ -7,6 +7,7 @@ import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
 import winnow.base.row.ColumnBuilder;
+import winnow.base.row.Effort;
 import winnow.base.row.Field;
 import winnow.base.row.Kind;
 import winnow.base.row.LittleEndian;
@@ -94,6 +95,7 @@ final class CellConverter {
   private static BytesColumn copy(byte[] bytes, long[] spans, int rows) {
     int[] offsets = new int[rows + 1];
     boolean anyNull = measure(spans, offsets);
+    Effort.copying(offsets[rows]);
     byte[] data = new byte[offsets[rows] + SHORT_BYTES];
     if (offsets[rows] <= rows * (SHORT_BYTES - Integer.BYTES)) {
       copyShort(bytes, spans, offsets, data);

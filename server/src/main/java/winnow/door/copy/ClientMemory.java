@@ -7,16 +7,22 @@ import winnow.base.row.WinnowException;
 
 /**
  * The heap for clients' data, split so that a client who stops in the middle of a statement never
- * makes another wait.
+ * makes a feed of short rows into a narrow table wait.
  *
  * @param waiting rows and input that wait for their client. Nobody waits for this pool: what finds
  *     no room goes to disk, or makes do with a small buffer.
- * @param statements long rows, and statements that had no room in the first pool
+ * @param readers what a {@link ReaderMemory} needs for a wide table, or a row of moderate length
+ * @param statements long rows, chunks of restores, and statements that had no room in the first
+ *     pool
  * @param writing rows on their way from disk to the cluster, which always answers
  * @param kept prepared statements, portals and the text of queries. Nobody waits for it.
  */
 public record ClientMemory(
-    MemoryPool waiting, MemoryPool statements, MemoryPool writing, MemoryPool kept) {
+    MemoryPool waiting,
+    MemoryPool readers,
+    MemoryPool statements,
+    MemoryPool writing,
+    MemoryPool kept) {
   /** What an open query may hold without asking the memory of queries. */
   public static final int CURSOR_BYTES = 8 << 10;
 
@@ -27,6 +33,7 @@ public record ClientMemory(
   public static ClientMemory of(long bytes, long keptBytes) {
     return new ClientMemory(
         new MemoryPool(bytes / 2),
+        new MemoryPool(bytes / 3),
         new MemoryPool(bytes / 4),
         new MemoryPool(bytes / 4),
         new MemoryPool(keptBytes));
@@ -65,6 +72,10 @@ public record ClientMemory(
   }
 
   public long usedBytes() {
-    return waiting.usedBytes() + statements.usedBytes() + writing.usedBytes() + kept.usedBytes();
+    return waiting.usedBytes()
+        + readers.usedBytes()
+        + statements.usedBytes()
+        + writing.usedBytes()
+        + kept.usedBytes();
   }
 }

@@ -34,11 +34,14 @@ final class Conversions<T> implements AutoCloseable {
   private final Deque<Bench> free = new ArrayDeque<>();
 
   Conversions(
-      Supplier<Bench> benches, Function<Batch, T> finish, Consumer<T> receiver, MemoryPool pool) {
+      Supplier<Bench> benches,
+      Function<Batch, T> finish,
+      Consumer<T> receiver,
+      MemoryPool.Claim memory) {
     this.benches = benches;
     this.finish = finish;
     this.receiver = receiver;
-    this.memory = pool.claim(0);
+    this.memory = memory;
   }
 
   /** A bench that is not in use. */

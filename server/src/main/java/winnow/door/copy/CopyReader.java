@@ -12,7 +12,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Field;
@@ -28,9 +27,16 @@ import winnow.rows.store.LogBlock;
 public final class CopyReader implements Batches {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
   private static final int FIRST_BUFFER_BYTES = 2 << 10;
-  private static final int UNCOUNTED_BYTES = 16 << 10;
   private static final int USUAL_BUFFER_BYTES = 256 << 10;
-  private static final int UNCOUNTED_ROW_BYTES = 128 << 10;
+
+  /** A buffer that a long row has made larger than this goes after that row. */
+  private static final int KEPT_BUFFER_BYTES = 64 << 10;
+
+  private static final int BYTES_PER_COLUMN = 400;
+
+  /** A long row is in the buffer, in its column and in its block. */
+  private static final long COPIES_OF_ROW = 3;
+
   private static final int BUFFER_BYTES_PER_CELL = 8;
   private static final int LEAST_CELLS = 8 << 10;
 
@@ -40,13 +46,15 @@ public final class CopyReader implements Batches {
   private final ByteSource source;
   private final CopyOptions options;
   private final ZoneId zone;
-  private final MemoryPool waiting;
-  private final MemoryPool.Claim usualBuffer;
-  private final MemoryPool.Claim longRow;
+  private final ReaderMemory paid;
   private Target target;
   private @Nullable RowSplitter splitter;
   private @Nullable Bench bench;
   private byte[] buffer = new byte[FIRST_BUFFER_BYTES + RowSplitter.SLACK_BYTES];
+
+  /** The buffer's size while no row is longer than that. */
+  private int usualCapacity = FIRST_BUFFER_BYTES;
+
   private int start;
   private int end;
   private boolean last;
@@ -60,13 +68,17 @@ public final class CopyReader implements Batches {
 
   public CopyReader(
       ByteSource source, Target target, CopyOptions options, ZoneId zone, ClientMemory memory) {
+    this(source, target, options, zone, new ReaderMemory(memory));
+  }
+
+  /** It takes that memory over. */
+  public CopyReader(
+      ByteSource source, Target target, CopyOptions options, ZoneId zone, ReaderMemory paid) {
     this.source = source;
     this.target = target;
     this.options = options;
     this.zone = zone;
-    waiting = memory.waiting();
-    usualBuffer = waiting.claim(UNCOUNTED_BYTES);
-    longRow = memory.statements().claim(UNCOUNTED_ROW_BYTES);
+    this.paid = paid;
   }
 
   /**
@@ -85,6 +97,10 @@ public final class CopyReader implements Batches {
 
   @Override
   public @Nullable Batch next() {
+    return paid.read(this::readBatch);
+  }
+
+  private @Nullable Batch readBatch() {
     RowSplitter lines = splitter();
     bench = bench == null ? newBench() : bench;
     return split(lines, bench.cells(), () -> {})
@@ -99,21 +115,29 @@ public final class CopyReader implements Batches {
    * @param receiver gets the results in order, on the caller's thread
    */
   public <T> void readAll(Function<Batch, T> finish, Consumer<T> receiver) {
-    RowSplitter lines = splitter();
     try (Conversions<T> conversions =
-        new Conversions<>(this::newBench, finish, receiver, waiting)) {
+        new Conversions<>(this::newBench, finish, receiver, paid.forHelpers())) {
       isBeingRead = conversions::isReading;
-      for (Bench next = conversions.take();
-          split(lines, next.cells(), conversions::deliverAll);
-          next = conversions.take()) {
-        boolean more = !last || start < end;
-        if (conversions.convert(next, buffer, more && capacity() == USUAL_BUFFER_BYTES)
-            && buffer != lent.peekLast()) {
-          lent.add(buffer);
-        }
+      for (boolean more = true; more; ) {
+        more = paid.read(() -> convertBatch(conversions));
       }
-      conversions.deliverAll();
     }
+  }
+
+  /** False, with all results handed on, if there was none. */
+  private boolean convertBatch(Conversions<?> conversions) {
+    RowSplitter lines = splitter();
+    Bench next = conversions.take();
+    if (!split(lines, next.cells(), conversions::deliverAll)) {
+      conversions.deliverAll();
+      return false;
+    }
+    boolean more = !last || start < end;
+    if (conversions.convert(next, buffer, more && capacity() == USUAL_BUFFER_BYTES)
+        && buffer != lent.peekLast()) {
+      lent.add(buffer);
+    }
+    return true;
   }
 
   /**
@@ -123,7 +147,7 @@ public final class CopyReader implements Batches {
    */
   private boolean split(RowSplitter lines, Cells cells, Runnable beforeFailing) {
     cells.clear();
-    if (!last && end - start < capacity() / 2) {
+    if (!last && end - start < (isEnlarged() ? usualCapacity : capacity()) / 2) {
       // Or the rest of this buffer would make a small batch.
       fill(lines.line());
     }
@@ -166,6 +190,7 @@ public final class CopyReader implements Batches {
 
   private RowSplitter splitter() {
     if (splitter == null) {
+      paid.holdState((long) BYTES_PER_COLUMN * target.table().fields().size());
       fill(1);
       splitter = isBinary() ? new BinarySplitter() : beginLines();
     }
@@ -329,8 +354,11 @@ public final class CopyReader implements Batches {
       if (capacity() >= (target.isForSavedRows() ? 2 : 1) * MAX_LINE_BYTES) {
         throw target.locate(lineTooLong(), line, null);
       }
-      longRow.resize(capacity() * 2L);
+      paid.holdRow(COPIES_OF_ROW * capacity() * 2);
       moveInto(new byte[capacity() * 2 + RowSplitter.SLACK_BYTES]);
+    } else if (isEnlarged() && end - start < usualCapacity) {
+      moveInto(new byte[usualCapacity + RowSplitter.SLACK_BYTES]);
+      paid.holdRow(0);
     } else {
       moveInto(buffer == lent.peekLast() ? spareBuffer() : buffer);
     }
@@ -359,8 +387,9 @@ public final class CopyReader implements Batches {
     long grown = capacity() * (expected > 0 && capacity() == FIRST_BUFFER_BYTES ? 2L : 4L);
     int wanted = (int) Math.min(USUAL_BUFFER_BYTES, Math.max(expected, grown));
     // As much again is for its cells.
-    boolean grows = wanted > capacity() && usualBuffer.tryResize(wanted * 2L);
+    boolean grows = wanted > capacity() && paid.tryBuffers(wanted * 2L);
     if (grows) {
+      usualCapacity = wanted;
       moveInto(new byte[wanted + RowSplitter.SLACK_BYTES]);
     }
     return grows;
@@ -373,13 +402,16 @@ public final class CopyReader implements Batches {
     start = 0;
   }
 
+  private boolean isEnlarged() {
+    return capacity() > Math.max(usualCapacity, KEPT_BUFFER_BYTES);
+  }
+
   private int capacity() {
     return buffer.length - RowSplitter.SLACK_BYTES;
   }
 
   @Override
   public void close() {
-    usualBuffer.close();
-    longRow.close();
+    paid.close();
   }
 }

@@ -2,8 +2,10 @@ package winnow.door.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -34,7 +36,10 @@ final class CsvBody implements FileWatcher {
   record Stated(boolean allRows, boolean nullText) {}
 
   private final Table table;
-  private final ColumnNames names;
+
+  /** Made late, so that a request which waits for memory does not hold it. */
+  private final Supplier<ColumnNames> names;
+
   private final CopyOptions options;
   private final Stated stated;
   private final PointCheck points;
@@ -61,7 +66,7 @@ final class CsvBody implements FileWatcher {
 
   CsvBody(Table table, CopyOptions options, Stated stated, PointCheck points) {
     this.table = table;
-    this.names = new ColumnNames(table);
+    this.names = Suppliers.memoize(() -> new ColumnNames(table));
     this.options = options;
     this.stated = stated;
     this.points = points;
@@ -69,7 +74,7 @@ final class CsvBody implements FileWatcher {
 
   @Override
   public String column(String name) {
-    int column = names.find(name);
+    int column = names.get().find(name);
     return column < 0 ? name : table.fields().get(column).name();
   }
 

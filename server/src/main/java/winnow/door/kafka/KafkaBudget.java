@@ -2,6 +2,7 @@ package winnow.door.kafka;
 
 import java.nio.ByteBuffer;
 import winnow.base.host.MemoryPool;
+import winnow.door.copy.ReaderMemory;
 
 /**
  * One consumer's part of the heap that all subscriptions share. It is claimed when an answer starts
@@ -62,10 +63,11 @@ final class KafkaBudget implements org.apache.kafka.common.memory.MemoryPool, Au
   /** Makes room to unpack an answer, however small, since it may hold anything. */
   void reserve(long answerBytes) {
     long wanted = Math.max(answerBytes, fetchBytes()) + 2L * deliveryBytes() + maxMessageBytes();
-    if (claim.heldBytes() < Math.min(wanted, shareBytes)) {
+    if (claim.heldBytes() < wanted) {
       // Two that each waited while holding some would starve each other.
       claim.close();
       claim.resize(wanted);
+      ReaderMemory.awaitHeap(answerBytes);
     }
   }
 

@@ -22,7 +22,6 @@ import winnow.door.message.FieldNode;
 import winnow.door.message.FieldRows;
 import winnow.door.message.Mapping;
 import winnow.door.message.MessageDecoder;
-import winnow.door.message.MessageFields;
 
 /** Reads one subscription's messages as rows, on one thread. It keeps the schemas that it meets. */
 final class MessageRows {
@@ -74,11 +73,7 @@ final class MessageRows {
           new Decoding(
               all.table(), root, subscription.format().decoder(root, subscription.columns()));
     }
-    return new FieldRows(
-            new MessageFields(messages, decoding.decoder, decoding.root, target.table()),
-            decoding.root,
-            target,
-            zone)
+    return FieldRows.ofMessages(messages, decoding.decoder, decoding.root, target, zone, memory)
         .checking(points);
   }
 

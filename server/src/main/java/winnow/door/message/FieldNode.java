@@ -1,5 +1,6 @@
 package winnow.door.message;
 
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -54,6 +56,17 @@ public final class FieldNode {
 
   boolean isObject;
 
+  /** The name under which its parent keeps it, if it does. */
+  @Nullable SerializedString name;
+
+  /** In the last row of JSON, the names of the first field inside it and of the one after it. */
+  @Nullable SerializedString firstInside;
+
+  @Nullable SerializedString following;
+
+  /** How many names the whole tree has learnt. */
+  private final AtomicInteger kept;
+
   final Map<String, FieldNode> children = new HashMap<>();
 
   /** In the root, the fields that lie outside the message's value. */
@@ -85,8 +98,9 @@ public final class FieldNode {
   /** For a field that has several names, the node of each. */
   private List<FieldNode> byEachName = List.of();
 
-  private FieldNode(String path, Mapping mapping, ExpectedColumns expected) {
+  private FieldNode(String path, Mapping mapping, ExpectedColumns expected, AtomicInteger kept) {
     this.expected = expected;
+    this.kept = kept;
     this.path = path;
     isPlaceholder = path.endsWith(Debezium.PLACEHOLDER);
     this.mapping = mapping;
@@ -163,7 +177,7 @@ public final class FieldNode {
 
   /** The node of a whole row. {@code slotOf} gives the slot of a column's name, or -1. */
   public static FieldNode root(Mapping mapping, ToIntFunction<String> slotOf) {
-    FieldNode root = new FieldNode("", mapping, new ExpectedColumns(mapping));
+    FieldNode root = new FieldNode("", mapping, new ExpectedColumns(mapping), new AtomicInteger());
     FieldNode rest = root.add(new FieldPath(mapping.rest(), false));
     rest.isRest = true;
     Set<Integer> mapped = new HashSet<>();
@@ -204,18 +218,20 @@ public final class FieldNode {
   private FieldNode add(FieldPath field) {
     if (field.outside()) {
       return outside.computeIfAbsent(
-          field, _ -> new FieldNode(field.toString(), mapping, expected));
+          field, _ -> new FieldNode(field.toString(), mapping, expected, kept));
     }
     FieldNode node = this;
     for (String name : field.names()) {
       node.isObject = true;
       node = node.children.computeIfAbsent(name, node::inner);
+      node.name = new SerializedString(name);
     }
     return node;
   }
 
   private FieldNode inner(String name) {
-    FieldNode child = new FieldNode(path.isEmpty() ? name : path + "." + name, mapping, expected);
+    FieldNode child =
+        new FieldNode(path.isEmpty() ? name : path + "." + name, mapping, expected, kept);
     child.depthInRest = isRest || (depthInRest > 0 && slots.length == 0) ? depthInRest + 1 : 0;
     return child;
   }
@@ -241,6 +257,8 @@ public final class FieldNode {
       matchByName(name, child);
       if (children.size() < MAX_SPELLINGS && name.length() <= MAX_SPELLING_LENGTH) {
         children.put(name, child);
+        child.name = new SerializedString(name);
+        kept.incrementAndGet();
       }
     }
     return child;
@@ -263,7 +281,7 @@ public final class FieldNode {
     if (wanted.size() < 2) {
       return first;
     }
-    FieldNode all = new FieldNode(first.path, first.mapping, first.expected);
+    FieldNode all = new FieldNode(first.path, first.mapping, first.expected, first.kept);
     all.byEachName = wanted;
     all.slots = union(wanted, each -> each.slots);
     all.places = union(wanted, each -> each.places);
@@ -278,6 +296,11 @@ public final class FieldNode {
 
   private static int[] union(List<FieldNode> nodes, Function<FieldNode, int[]> numbers) {
     return nodes.stream().map(numbers).flatMapToInt(Arrays::stream).distinct().toArray();
+  }
+
+  /** Those of the whole tree. */
+  int learntNames() {
+    return kept.get();
   }
 
   /** Those of the whole tree. */
@@ -315,7 +338,7 @@ public final class FieldNode {
 
   /** For an object that is also one value, as an amount with its currency is. */
   FieldNode withoutInside() {
-    FieldNode value = new FieldNode(path, mapping, expected);
+    FieldNode value = new FieldNode(path, mapping, expected, kept);
     value.slots = slots;
     value.places = places;
     value.condition = condition;

@@ -4,8 +4,9 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import winnow.base.host.MemoryPool;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.ColumnBuilder;
@@ -22,6 +23,7 @@ import winnow.door.copy.ClientMemory;
 import winnow.door.copy.KeyCheck;
 import winnow.door.copy.OpenRows;
 import winnow.door.copy.PointCheck;
+import winnow.door.copy.ReaderMemory;
 import winnow.door.copy.SourceStream;
 import winnow.door.copy.Target;
 import winnow.door.doubt.TotalWords;
@@ -30,7 +32,15 @@ import winnow.door.message.FieldValues.Held;
 /** Turns the fields of messages, or of a request's body, into checked rows. */
 public final class FieldRows implements Batches {
   private static final int BATCH_BYTES = 128 << 10;
-  private static final int UNCOUNTED_BYTES = 256 << 10;
+
+  /** The size of a batch if the node has no memory to spare. */
+  private static final int SMALL_BATCH_BYTES = 8 << 10;
+
+  /** Its columns double as they grow, and it is copied into a block. */
+  private static final long HEAP_PER_BATCH_BYTE = 3;
+
+  private static final long BYTES_PER_COLUMN = 500;
+  private static final long BYTES_PER_NAME = 640;
   private static final int HEAP_PER_INPUT_BYTE = 5;
 
   private final FieldReader source;
@@ -41,6 +51,7 @@ public final class FieldRows implements Batches {
   private final Kind[] kinds;
   private final @Nullable KeyCheck[] keyChecks;
   private @Nullable PaidStream body;
+  private @Nullable ReaderMemory paid;
   private long[] lines = new long[16];
   private long leftOut;
   private PointCheck points = PointCheck.stated();
@@ -66,11 +77,61 @@ public final class FieldRows implements Batches {
   public static FieldRows ofJson(
       ByteSource stream, Mapping mapping, Target target, ZoneId zone, ClientMemory memory) {
     mapping.requireOnlyValues();
-    FieldNode root = FieldNode.root(mapping, target.table());
-    PaidStream body = new PaidStream(stream, memory.statements().claim(UNCOUNTED_BYTES));
-    FieldRows rows = new FieldRows(JsonFields.of(body, root, false), root, target, zone);
-    rows.body = body;
-    return rows.checking(mapping.pointCheck(PointCheck.Beside.TRIMMED, false));
+    return paidFor(
+        target,
+        memory,
+        paid -> {
+          FieldNode root = FieldNode.root(mapping, target.table());
+          PaidStream body = new PaidStream(stream, paid, target, root);
+          FieldRows rows = new FieldRows(JsonFields.of(body, root, false), root, target, zone);
+          rows.body = body;
+          return rows.checking(mapping.pointCheck(PointCheck.Beside.TRIMMED, false));
+        });
+  }
+
+  /** Reads messages that are in hand. */
+  public static FieldRows ofMessages(
+      List<? extends TopicMessage> messages,
+      MessageDecoder decoder,
+      FieldNode root,
+      Target target,
+      ZoneId zone,
+      ClientMemory memory) {
+    long longestBytes =
+        messages.stream()
+            .map(TopicMessage::value)
+            .mapToLong(value -> value == null ? 0 : value.length)
+            .max()
+            .orElse(0);
+    return paidFor(
+        target,
+        memory,
+        paid -> {
+          paid.holdRow(HEAP_PER_INPUT_BYTE * longestBytes);
+          var fields = new MessageFields(messages, decoder, root, target.table());
+          return new FieldRows(fields, root, target, zone);
+        });
+  }
+
+  /** Nothing is made for the columns before it is paid for, or each who waits would hold that. */
+  private static FieldRows paidFor(
+      Target target, ClientMemory memory, Function<ReaderMemory, FieldRows> maker) {
+    ReaderMemory paid = new ReaderMemory(memory);
+    try {
+      paid.holdState(stateBytes(target, 0));
+      FieldRows rows = maker.apply(paid);
+      rows.paid = paid;
+      return rows;
+    } catch (RuntimeException failure) {
+      paid.close();
+      throw failure;
+    }
+  }
+
+  /** A name for each column is paid for in advance. */
+  private static long stateBytes(Target target, int learntNames) {
+    int columns = target.table().fields().size();
+    return BYTES_PER_COLUMN * columns + BYTES_PER_NAME * Math.max(columns, learntNames);
   }
 
   public FieldRows checking(PointCheck points) {
@@ -90,8 +151,12 @@ public final class FieldRows implements Batches {
 
   @Override
   public @Nullable Batch next() {
+    return paid == null ? readBatch() : paid.read(this::readBatch);
+  }
+
+  private @Nullable Batch readBatch() {
     OpenRows open = new OpenRows(target.table());
-    while (open.bytes < BATCH_BYTES && read()) {
+    while (mayGrow(open) && read()) {
       if (values.isKept()) {
         add(open);
       } else {
@@ -103,9 +168,19 @@ public final class FieldRows implements Batches {
       points.requireKnown(target);
       return null;
     }
+    // Or a long row's text would stay while its batch is stored.
+    values.clear();
     Batch rows = open.batch();
     target.check(rows, 0, row -> lines[row]);
     return rows;
+  }
+
+  private boolean mayGrow(OpenRows open) {
+    if (open.bytes < SMALL_BATCH_BYTES) {
+      return true;
+    }
+    return open.bytes < BATCH_BYTES
+        && (paid == null || paid.tryBuffers(HEAP_PER_BATCH_BYTE * BATCH_BYTES));
   }
 
   private void requireDigits() {
@@ -213,19 +288,23 @@ public final class FieldRows implements Batches {
 
   @Override
   public void close() {
-    if (body != null) {
-      body.longRow.close();
+    if (paid != null) {
+      paid.close();
     }
   }
 
   /** Bounds, and pays for, what a parser may hold of one row. */
   private static final class PaidStream extends FilterInputStream {
-    final MemoryPool.Claim longRow;
+    private final ReaderMemory paid;
+    private final Target target;
+    private final FieldNode root;
     long rowBytes;
 
-    PaidStream(ByteSource source, MemoryPool.Claim longRow) {
+    PaidStream(ByteSource source, ReaderMemory paid, Target target, FieldNode root) {
       super(new SourceStream(source));
-      this.longRow = longRow;
+      this.paid = paid;
+      this.target = target;
+      this.root = root;
     }
 
     @Override
@@ -233,7 +312,8 @@ public final class FieldRows implements Batches {
       if (rowBytes > 2L * Target.MAX_ROW_BYTES) {
         throw Target.tooLarge("row", Target.MAX_ROW_BYTES);
       }
-      longRow.resize(HEAP_PER_INPUT_BYTE * rowBytes);
+      paid.holdState(stateBytes(target, root.learntNames()));
+      paid.holdRow(HEAP_PER_INPUT_BYTE * rowBytes);
       int count = in.read(into, from, length);
       rowBytes += Math.max(0, count);
       return count;

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
@@ -23,11 +23,7 @@ import winnow.door.message.FieldValues.Held;
  * through floating point.
  */
 public final class JsonFields implements FieldReader {
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxNestingDepth(FieldValues.MAX_DEPTH).build())
-          .build();
+  private static final JsonFactory JSON = new JsonParsers();
 
   private static final int OPERATION = 1;
   private static final int CHANGED_ROW = 2;
@@ -85,7 +81,9 @@ public final class JsonFields implements FieldReader {
   public boolean next(FieldValues into) throws IOException {
     try {
       parser = parser == null ? opener.open() : parser;
-      return !parser.isClosed() && readRow(parser, into);
+      boolean found = !parser.isClosed() && readRow(parser, into);
+      JsonParsers.letGo(parser);
+      return found;
     } catch (JsonProcessingException malformed) {
       throw here(FieldValues.invalid("this is not JSON: " + malformed.getOriginalMessage()));
     } catch (WinnowException failure) {
@@ -108,7 +106,7 @@ public final class JsonFields implements FieldReader {
       token = json.nextToken();
     }
     if (token == null) {
-      // Hands the parser's buffers, and the names that it has learnt, to the next one.
+      // Hands the parser's buffers to the next one.
       json.close();
       return false;
     }
@@ -148,8 +146,17 @@ public final class JsonFields implements FieldReader {
     ConnectSchema ofPayload = null;
     boolean hadPayload = false;
     int signs = 0;
-    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+    FieldNode previous = null;
+    for (String name = nextName(json, object.firstInside);
+        name != null;
+        name = nextName(json, previous.following)) {
       FieldNode field = object.child(name);
+      if (previous == null) {
+        object.firstInside = field.name;
+      } else {
+        previous.following = field.name;
+      }
+      previous = field;
       boolean isObject = json.nextToken() == JsonToken.START_OBJECT;
       signs |= debeziumSigns(name, isObject);
       if (own != null) {
@@ -172,6 +179,18 @@ public final class JsonFields implements FieldReader {
     if (signs == DEBEZIUM) {
       into.markAsDebeziums();
     }
+  }
+
+  /** Null at the object's end. A name that was expected is recognised without being copied. */
+  private static @Nullable String nextName(JsonParser json, @Nullable SerializedString expected)
+      throws IOException {
+    if (expected == null) {
+      return json.nextFieldName();
+    }
+    if (json.nextFieldName(expected)) {
+      return expected.getValue();
+    }
+    return json.hasToken(JsonToken.FIELD_NAME) ? json.currentName() : null;
   }
 
   /** Null if the object is no schema of a row. The mapping may want fields of it either way. */
@@ -257,15 +276,8 @@ public final class JsonFields implements FieldReader {
   }
 
   private static Held copy(JsonParser json, ByteSink out) throws IOException {
-    char[] chars = json.getTextCharacters();
-    int end = json.getTextOffset() + json.getTextLength();
-    int at = out.putAscii(chars, json.getTextOffset(), end);
-    if (at < end) {
-      try {
-        out.put(Texts.utf8(new String(chars, at, end - at)));
-      } catch (WinnowException halfOfAPair) {
-        return Held.BROKEN_TEXT;
-      }
+    if (!JsonText.copy(json, out)) {
+      return Held.BROKEN_TEXT;
     }
     return json.currentToken().isNumeric() ? Held.NUMBER : Held.TEXT;
   }

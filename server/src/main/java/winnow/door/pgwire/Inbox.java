@@ -9,6 +9,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Bytes;
 import winnow.door.copy.ClientMemory;
+import winnow.door.copy.ReaderMemory;
 import winnow.door.session.Sessions;
 import winnow.door.session.socket.Pipe;
 import winnow.door.session.spool.Spool;
@@ -123,9 +124,16 @@ final class Inbox implements AutoCloseable {
         return node.canSpareDisk(length) ? spooledBody(length) : unspooledBody(length);
       }
     }
-    byte[] bytes = new byte[length];
+    byte[] bytes = newBody(length);
     fill(bytes, length);
     return new Body(bytes, 0, length);
+  }
+
+  private static byte[] newBody(int length) {
+    if (length > SMALL_BYTES) {
+      ReaderMemory.awaitHeap(length);
+    }
+    return new byte[length];
   }
 
   /**
@@ -136,7 +144,7 @@ final class Inbox implements AutoCloseable {
     MemoryPool pool = node.memory().statements();
     claim = pool.claim(0);
     claim.resize(length);
-    byte[] bytes = new byte[length];
+    byte[] bytes = newBody(length);
     while (unread > 0) {
       beforeWaiting.run();
       for (long silent = 0;
@@ -167,7 +175,7 @@ final class Inbox implements AutoCloseable {
       }
       claim = node.memory().statements().claim(0);
       claim.resize(length);
-      byte[] bytes = new byte[length];
+      byte[] bytes = newBody(length);
       for (Spool.Piece piece : pieces) {
         spool.read(piece, bytes, (int) piece.position());
       }

@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
@@ -146,9 +145,7 @@ public final class Writes {
       if (batches instanceof CopyReader reader) {
         reader.readAll(batch -> PendingRows.Part.of(table, batch), receiver);
       } else {
-        for (Batch batch = batches.next(); batch != null; batch = batches.next()) {
-          receiver.accept(PendingRows.Part.of(table, batch));
-        }
+        batches.forEach(batch -> receiver.accept(PendingRows.Part.of(table, batch)));
       }
       pending.endStatement(table);
       session.transaction().noteStored();

@@ -61,7 +61,25 @@ class MemoryPoolTest {
     assertThat(first.awaitResize(BYTES * 3 / 4, 0)).isTrue();
     assertThat(second.awaitResize(BYTES * 3 / 4, 0)).isFalse();
     assertThat(first.awaitResize(BYTES, 0)).isTrue();
-    assertThat(first.awaitResize(BYTES + 1, 0)).isFalse();
+    assertThat(second.awaitResize(BYTES * 3 / 4, 0)).isFalse();
+  }
+
+  @Test
+  void aClaimThatIsLargerThanThePoolCountsInFullAndRunsAlone() {
+    Claim small = holding(BYTES / 8);
+    Claim huge = pool.claim(0);
+    assertThat(huge.awaitResize(3L * BYTES, 0)).isFalse();
+    assertThat(pool.usedBytes()).isEqualTo(BYTES / 8);
+
+    small.close();
+    huge.resize(3L * BYTES);
+    assertThat(pool.usedBytes()).isEqualTo(3L * BYTES);
+    huge.resize(4L * BYTES);
+    assertThat(pool.usedBytes()).isEqualTo(4L * BYTES);
+    assertThat(small.awaitResize(1, 0)).isFalse();
+
+    huge.close();
+    assertThat(small.tryResize(BYTES)).isTrue();
   }
 
   @Test

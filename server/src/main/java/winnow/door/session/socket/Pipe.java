@@ -23,6 +23,7 @@ import winnow.base.host.MemoryPool;
 import winnow.base.net.Outlet;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.copy.ReaderMemory;
 
 /**
  * A connection as its own virtual thread sees it: reads and writes that block, so that a fast
@@ -55,6 +56,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   private final Door door;
   private final Channel channel;
   private final Outlet outlet;
+  private final WriteProgress progress;
   private final Thread thread;
   private final MemoryPool.Claim outputBuffers;
   private final Queue<Object> arrived = new ConcurrentLinkedQueue<>();
@@ -80,6 +82,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     this.door = door;
     this.channel = channel;
     outlet = new Outlet(channel);
+    progress = new WriteProgress(channel);
     outputBuffers = door.outputBuffers().claim(0);
     thread = Thread.ofVirtual().unstarted(() -> conversation.accept(this));
   }
@@ -185,9 +188,15 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
       outputBuffers.close();
       missingBytes.set(announcedBytes);
       try {
-        if (!await(this::hasNews, limitMillis, queryBytes.getAsLong())) {
+        BooleanSupplier hasNews = this::hasNews;
+        ReaderMemory paid = ReaderMemory.ofThread();
+        if (paid != null) {
+          long start = System.nanoTime();
+          hasNews = () -> hasNewsFor(paid, start);
+        }
+        if (!await(hasNews, limitMillis, queryBytes.getAsLong())) {
           dropCursors.accept(PausedReaders.dropped());
-          await(this::hasNews, limitMillis, 0);
+          await(hasNews, limitMillis, 0);
         }
       } finally {
         missingBytes.set(0);
@@ -232,6 +241,17 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     return false;
   }
 
+  /** It fails if the sender has stalled, and others need its reader's memory. */
+  private boolean hasNewsFor(ReaderMemory paid, long startNanos) {
+    if (hasNews()) {
+      return true;
+    }
+    if (hasStalled(startNanos) && paid.isInTheWay()) {
+      throw ReaderMemory.gaveWay();
+    }
+    return false;
+  }
+
   private void resumeReading() {
     if (!channel.config().isAutoRead()) {
       channel.config().setAutoRead(true);
@@ -255,6 +275,7 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     ChannelFuture write = lastWrite;
     if (write != null && !write.isDone()) {
       write.addListener(done -> LockSupport.unpark(thread));
+      progress.watch();
       if (!await(write::isDone, stallMillis(), unsentBytes + queryBytes.getAsLong())) {
         throw dropStalled(unsentBytes);
       }
@@ -297,11 +318,12 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
         if (Thread.interrupted()) {
           throw new WinnowException(SqlState.CANCELED, "canceling statement");
         }
-        if (limitMillis != FOREVER && !wakeBy(start + TimeUnit.MILLISECONDS.toNanos(limitMillis))) {
+        long since = progress.since(start);
+        if (limitMillis != FOREVER && !wakeBy(since + TimeUnit.MILLISECONDS.toNanos(limitMillis))) {
           channel.close();
           throw closed();
         }
-        if (counted > 0 && mustGiveWay(start, counted)) {
+        if (counted > 0 && mustGiveWay(since, counted)) {
           LOG.warn(
               "Too many answers are unread, so that of {} is dropped", channel.remoteAddress());
           door.pausedReaders().countDrop();
@@ -317,13 +339,17 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** If not, it sees to another look. */
   private boolean mustGiveWay(long startNanos, long heldBytes) {
+    return hasStalled(startNanos) && door.pausedReaders().areTooManyFor(heldBytes);
+  }
+
+  /** Either way, it sees to another look. */
+  private boolean hasStalled(long startNanos) {
     boolean stalled = !wakeBy(startNanos + TimeUnit.SECONDS.toNanos(PausedReaders.STALLED_SECONDS));
     if (stalled) {
       wakeBy(System.nanoTime() + LOOK_NANOS);
     }
-    return stalled && door.pausedReaders().areTooManyFor(heldBytes);
+    return stalled;
   }
 
   /**

@@ -36,8 +36,12 @@ public final class PendingRows implements AutoCloseable {
    */
   static final int MOST_PARTINGS = 100;
 
-  private static final int UNCOUNTED_BYTES = 4 << 10;
+  private static final int UNCOUNTED_BYTES = 8 << 10;
   private static final int BYTES_PER_ARRAY = 64;
+
+  /** A column of open rows, with room for its first few. */
+  private static final long BYTES_PER_BUILDER = 200;
+
   private static final long MAX_HELD_BYTES = RowCommit.SMALL_BYTES + (1 << 20);
   private static final int MAX_CHUNKS = 1 << 20;
 
@@ -142,10 +146,12 @@ public final class PendingRows implements AutoCloseable {
       storeGathered(table, statementHasChunk);
     }
     long openBytes = 0;
+    long builderBytes = 0;
     for (OpenRows rows : open.values()) {
       openBytes += rows.bytes;
+      builderBytes += BYTES_PER_BUILDER * rows.columns.length;
     }
-    if (openBytes > Pieces.BYTES || !memory.tryResize(heldBytes + openBytes)) {
+    if (openBytes > Pieces.BYTES || !memory.tryResize(heldBytes + openBytes + builderBytes)) {
       flush();
     }
     statementHasChunk = false;

@@ -17,6 +17,7 @@ import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
+import winnow.door.copy.ReaderMemory;
 import winnow.door.session.backend.Cancellation;
 import winnow.door.session.spool.Spool;
 import winnow.door.session.transaction.PendingRows.Chunk;
@@ -220,6 +221,9 @@ final class RowCommit {
   private void awaitRoom(MemoryPool.Claim memory, long bytes) {
     Stopwatch waited = Stopwatch.createStarted();
     memory.resize(bytes);
+    if (bytes > 0) {
+      ReaderMemory.awaitHeap(bytes);
+    }
     if (waited.elapsed().toMillis() >= LONG_WAIT_MILLIS
         && node.ledger().leader() == Network.NOBODY) {
       throw new WinnowException(

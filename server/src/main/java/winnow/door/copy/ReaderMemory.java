@@ -1,0 +1,183 @@
+package winnow.door.copy;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import winnow.base.host.HeapRoom;
+import winnow.base.host.MemoryPool;
+import winnow.base.row.Effort;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
+
+/**
+ * All the memory of one reader of incoming rows: a COPY, a POST, some Kafka messages or a chunk of
+ * a restore. The reader says what it is about to hold, and takes that back only once it has let go.
+ *
+ * <p>What it cannot do without is waited for. What only makes it faster is taken if there is room.
+ * Since prices are estimates, it also asks the heap itself before each batch and each large array.
+ * For one thread.
+ */
+public final class ReaderMemory extends Effort implements AutoCloseable {
+  /** So much belongs to every connection, and so narrow tables' short rows never wait. */
+  private static final int UNCOUNTED_BYTES = 32 << 10;
+
+  private static final int UNCOUNTED_BUFFER_BYTES = 16 << 10;
+
+  /** Above this, rows take turns among themselves, and leave the readers' pool to others. */
+  private static final int LONG_ROW_BYTES = 256 << 10;
+
+  private static final long STUCK_MILLIS = 1_000;
+  private static final long HEAP_WAIT_MILLIS = 10_000;
+
+  private final MemoryPool spare;
+  private final MemoryPool.Claim buffers;
+  private final MemoryPool.Claim usual;
+  private final MemoryPool.Claim oversized;
+  private long stateBytes;
+  private long chunkBytes;
+  private long rowBytes;
+  private @Nullable WinnowException refusal;
+
+  public ReaderMemory(ClientMemory memory) {
+    spare = memory.waiting();
+    buffers = spare.claim(UNCOUNTED_BUFFER_BYTES);
+    usual = memory.readers().claim(UNCOUNTED_BYTES);
+    oversized = memory.statements().claim(0);
+  }
+
+  /** That of the reader which is at work on this thread. */
+  public static @Nullable ReaderMemory ofThread() {
+    return current() instanceof ReaderMemory paid ? paid : null;
+  }
+
+  /**
+   * Runs a step of the reader, once the heap has room. If the heap refuses an array, that is the
+   * step's error, although a parser may have taken it for a fault of the row.
+   */
+  public <T extends @Nullable Object> T read(Supplier<T> step) {
+    awaitHeap(0);
+    T result;
+    try {
+      result = asCurrent(step);
+    } catch (RuntimeException failure) {
+      throw refusal == null ? failure : refusal;
+    }
+    if (refusal != null) {
+      throw refusal;
+    }
+    return result;
+  }
+
+  /** Whether the reader may have buffers of this size in all. It never waits. */
+  public boolean tryBuffers(long bytes) {
+    return buffers.tryResize(bytes);
+  }
+
+  /** An empty claim for the reader's helpers, which only tries to grow. */
+  MemoryPool.Claim forHelpers() {
+    return spare.claim(0);
+  }
+
+  /** Sets what the reader keeps for its table's columns and their names. */
+  public void holdState(long bytes) {
+    if (bytes != stateBytes) {
+      stateBytes = bytes;
+      settle();
+    }
+  }
+
+  /** Sets the size of input that is held whole while its rows are read. */
+  public void holdChunk(long bytes) {
+    chunkBytes = bytes;
+    settle();
+  }
+
+  /** Sets what the row in hand takes, with all its copies. */
+  public void holdRow(long bytes) {
+    rowBytes = bytes;
+    settle();
+  }
+
+  /**
+   * While it has oversized memory, all growth goes there. So no two readers wait for each other
+   * across the pools.
+   */
+  private void settle() {
+    long bytes = stateBytes + chunkBytes + rowBytes;
+    long held = oversized.heldBytes();
+    if (chunkBytes + rowBytes <= LONG_ROW_BYTES && held == 0) {
+      usual.resize(bytes);
+    } else if (chunkBytes + rowBytes <= LONG_ROW_BYTES && usual.tryResize(bytes)) {
+      oversized.close();
+    } else {
+      growOversized(bytes - usual.heldBytes(), held);
+    }
+  }
+
+  /** A row that comes in small steps is claimed in large ones, which the heap can be asked for. */
+  private void growOversized(long bytes, long held) {
+    if (bytes > held) {
+      long wanted = Math.max(bytes, held + held / 4);
+      oversized.resize(wanted);
+      awaitHeap((wanted - held) / 2);
+    } else if (bytes < held / 2) {
+      oversized.resize(Math.max(1, bytes));
+    }
+  }
+
+  /** Whether others get nowhere for want of memory, some of which it has. */
+  public boolean isInTheWay() {
+    return usual.holdsUpOthers(STUCK_MILLIS) || oversized.holdsUpOthers(STUCK_MILLIS);
+  }
+
+  /** What a sender is told that has stopped while its reader is in the way. */
+  public static WinnowException gaveWay() {
+    return new WinnowException(
+        SqlState.OUT_OF_MEMORY,
+        "the rows stopped arriving, and their memory is needed",
+        "Send them again without long pauses, or use another node.");
+  }
+
+  /** Waits until the heap really has room for an array of clients' data, or refuses. */
+  public static void awaitHeap(long bytes) {
+    if (!HeapRoom.await(() -> HeapRoom.admitsIncoming(bytes), HEAP_WAIT_MILLIS)) {
+      throw Thread.interrupted()
+          ? canceled()
+          : new WinnowException(
+              SqlState.OUT_OF_MEMORY,
+              "out of memory: this node's heap is full",
+              "Try again, or use another node.");
+    }
+  }
+
+  @Override
+  protected void makeRoom(long bytes) {
+    findHeap(bytes);
+  }
+
+  @Override
+  protected void findHeap(long bytes) {
+    try {
+      awaitHeap(bytes);
+    } catch (WinnowException full) {
+      refusal = full;
+      throw full;
+    }
+  }
+
+  @Override
+  protected void checkpoint() {}
+
+  @Override
+  protected void excuse(long nanos) {}
+
+  /** Gives all back. It can be used again. */
+  @Override
+  public void close() {
+    stateBytes = 0;
+    chunkBytes = 0;
+    rowBytes = 0;
+    buffers.close();
+    usual.close();
+    oversized.close();
+  }
+}
