@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -411,6 +412,40 @@ class BucketBackupTest {
       awaitCheckpoint(db);
       execute(db, expire);
       assertThat(server.restore("q", "--check")).contains("2,500 winners");
+    }
+  }
+
+  @Test
+  void aDownloadThatBreaksOffMakesNoDamagedObjectSound() throws Exception {
+    try (BrokenDownloads way = new BrokenDownloads(server);
+        EmbeddedNode node = EmbeddedNode.start(dir, SETTINGS);
+        Connection db = node.connect(0)) {
+      execute(db, TABLE + " WITH (expire_after_backup = on)");
+      insert(db, 0, 500);
+      await(() -> number(db, "SELECT count(*) FROM sys.extents WHERE state = 'frozen'") == 1);
+      execute(db, server.setting("p", "").replace(server.endpoint(), way.endpoint()));
+      awaitCheckpoint(db);
+      String segment = server.objects("p/segments/").getFirst();
+      execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+      await(() -> stubs() == 1);
+      Path damaged = damagedCopyOf(segment);
+      server.request("/" + segment, "-T", damaged.toString());
+      await(() -> Storage.in(node.ledger().state()).hasLoss());
+      long last = Storage.in(node.ledger().state()).last().number();
+
+      String lastByte = "bytes=" + (Files.size(damaged) - 1);
+      AtomicInteger tries = new AtomicInteger();
+      way.breaks =
+          call -> {
+            boolean reads = call.startsWith("GET") && call.contains(segment);
+            tries.addAndGet(reads && call.contains(lastByte) ? 1 : 0);
+            return reads && !call.contains(lastByte);
+          };
+      await(() -> tries.get() >= 3 || !Storage.in(node.ledger().state()).hasLoss());
+
+      assertThat(way.broken).hasPositiveValue();
+      assertThat(Storage.in(node.ledger().state()).hasLoss()).isTrue();
+      assertThat(Storage.in(node.ledger().state()).last().number()).isEqualTo(last);
     }
   }
 

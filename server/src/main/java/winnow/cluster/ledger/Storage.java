@@ -98,6 +98,16 @@ public record Storage(
     return new Storage(id, address, keys, saved, null, cold, null);
   }
 
+  /** Whether an object is known to be lost. Only a checkpoint that succeeds ends that. */
+  public boolean hasLoss() {
+    return trouble != null && trouble.isLoss();
+  }
+
+  /** Whether this is news, and may take the place of its trouble. */
+  public boolean takes(Trouble later) {
+    return !later.equals(trouble) && (later.isLoss() || !hasLoss());
+  }
+
   Storage with(Trouble since) {
     return new Storage(id, address, keys, last, since, cold, former);
   }

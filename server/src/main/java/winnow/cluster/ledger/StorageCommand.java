@@ -84,14 +84,13 @@ public sealed interface StorageCommand extends Command {
       if (seq <= Storage.coldIn(state, table)) {
         return state;
       }
-      Storage.Trouble trouble = old.trouble();
       HolderRules.require(
           CatalogCommand.find(state, table).option(TableOption.KEEP_LOCAL) != null,
           "the table has no keep_local");
       HolderRules.require(
           old.former() == null && seq <= old.last().watermark() && awaited(state).isEmpty(),
           "no checkpoint has those rows as segments");
-      HolderRules.require(trouble == null || !trouble.isLoss(), "the bucket has lost an object");
+      HolderRules.require(!old.hasLoss(), "the bucket has lost an object");
       return state.withStorage(old.withCold(old.cold().plus(table, seq)));
     }
   }
@@ -117,7 +116,10 @@ public sealed interface StorageCommand extends Command {
     @Override
     public LedgerState apply(LedgerState state) {
       Storage old = state.storage();
-      if (old == null || old.id() != storage || old.last().number() != lastNumber) {
+      if (old == null
+          || old.id() != storage
+          || old.last().number() != lastNumber
+          || !old.takes(trouble)) {
         return state;
       }
       LedgerState noted = state.withStorage(old.with(trouble));

@@ -19,6 +19,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Storage;
 import winnow.cluster.ledger.Volumes;
 import winnow.cluster.time.StampPage;
 import winnow.door.backup.SavedStamps;
@@ -75,8 +76,8 @@ record BucketScrub(
 
   private List<Piece> someOpenTails(StoredCheckpoint before) {
     List<Piece> tails = new ArrayList<>(before.tails());
+    Collections.shuffle(tails, new SplittableRandom(before.number()));
     tails.removeIf(tail -> !state.extents().unfrozen().containsKey(tail.extent()));
-    Collections.shuffle(tails, context.host().random());
     return tails.subList(0, Math.min(MOST_TAILS, tails.size()));
   }
 
@@ -111,14 +112,24 @@ record BucketScrub(
         bucket
             .read(piece.name(), piece.bytes() - 1, 2)
             .thenApply(end -> require(end.isPresent() && end.get().length == 1, piece.name()));
-    // A disk that has no room to read it into must not stop the checkpoints.
     return wholly
         ? hasItsSize
             .thenComposeAsync(
-                _ -> context.holder().isSound(occasion, piece).exceptionally(_ -> true),
+                _ -> context.holder().isSound(occasion, piece).exceptionally(this::passesUnread),
                 context.loop())
             .thenApply(sound -> require(sound, piece.name()))
         : hasItsSize;
+  }
+
+  /**
+   * A disk that has no room to read into must not stop checkpoints, nor end the doubt of a loss.
+   */
+  private boolean passesUnread(Throwable failure) {
+    WinnowException cause = WinnowException.of(failure);
+    if (!cause.state().equals(SqlState.DISK_FULL) || Storage.in(state).hasLoss()) {
+      throw cause;
+    }
+    return true;
   }
 
   private CompletableFuture<Boolean> check(SavedItem.StampPages pages, boolean wholly) {

@@ -191,7 +191,7 @@ public final class Checkpointer {
                 || failure.state().equals(SqlState.WRONG_STATE)
                 || failingMillis > lateMillis(host),
             isLoss);
-    if (!trouble.equals(storage.trouble())) {
+    if (storage.takes(trouble)) {
       LOG.warn(
           "A checkpoint has to wait: {}",
           trouble.text(),
