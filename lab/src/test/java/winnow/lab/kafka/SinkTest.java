@@ -257,6 +257,23 @@ class SinkTest {
   }
 
   @Test
+  void oneThatIsMadeAgainGetsTheRowsThatItHeldBack() throws Exception {
+    run("CREATE TABLE held (id int PRIMARY KEY)");
+    create("held", 1, "WITH (enabled false)");
+    run("INSERT INTO held VALUES (1)");
+    run("ALTER TABLE held SET (retention = '1 second')");
+    await(() -> ask("SELECT holds_expiry FROM sys.sinks WHERE name = 'held'"), List.of("t"));
+
+    assertThatThrownBy(() -> run("DROP SINK held")).hasMessageContaining("RESET (retention)");
+    run("ALTER TABLE held RESET (retention)");
+    run("DROP SINK held");
+    run(sink("held"));
+
+    assertThat(drain("held")).hasSize(1);
+    run("DROP SINK held");
+  }
+
+  @Test
   void aStatementExpiresOnlyWhatTheSinksHaveWritten() throws Exception {
     run("CREATE TABLE aged (id int PRIMARY KEY); INSERT INTO aged VALUES (1)");
     create("aged", 1, "WITH (enabled false)");

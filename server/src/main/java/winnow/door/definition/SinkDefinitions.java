@@ -103,7 +103,10 @@ public final class SinkDefinitions {
                   enable.enabled()));
       case Statement.DropSink drop ->
           existing.ifPresentOrElse(
-              sink -> commit.accept(new SinkCommand.RemoveSink(sink.id())),
+              sink -> {
+                SinkHolds.requireNoneHeld(node.ledger().state(), sink);
+                commit.accept(new SinkCommand.RemoveSink(sink.id()));
+              },
               () -> edit.skipOrFail(drop.ifExists(), SqlState.UNDEFINED_OBJECT, missing));
     }
     return change.tag();

@@ -3,7 +3,9 @@ package winnow.door.definition;
 import java.util.Optional;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.TableOption;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.SinkCommand;
@@ -52,6 +54,22 @@ final class SinkHolds {
           "sink \"%s\" has written only the rows below %d"
               .formatted(behind.get().name(), behind.get().position()),
           "Wait for it, expire fewer rows, or drop it.");
+    }
+  }
+
+  /** For DROP SINK. The rows that it holds would expire before a successor could be made. */
+  static void requireNoneHeld(LedgerState state, StoredSink sink) {
+    Table table = state.catalog().table(sink.settings().table());
+    if (sink.heldSince() != 0
+        && table != null
+        && table.option(TableOption.RETENTION) != null
+        && sink.needsRowsOf(state, table.id())) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "sink \"%s\" keeps rows of table \"%s\" from expiring that it has not written"
+              .formatted(sink.name(), table.name()),
+          "First ALTER TABLE %s RESET (retention). Set it again once any new sink has been created."
+              .formatted(Identifiers.quoteIfNeeded(table.name())));
     }
   }
 
