@@ -7,7 +7,8 @@ And a copy has no defaults, so after a swap a feed that leaves a column out stor
 
 **Cause.** The check of copies was written when columns could only be added or renamed, and had no defaults.
 
-**Fix.** Once a source has lost a column, a query of it that would put a column of the copy's into another is refused before it stores a row. Refusing only the swap would come too late, since the shifted rows win for good.
+**Fix.** Once a source has dropped a column, all of its columns go into a copy of it only if the INSERT names their places, or the names line up. Refusing only the swap would come too late, since the shifted rows win for good.
+A first rule asked whether the drop came after the copy's link. The tester broke it: one right catch-up moved the link past the drop, and the next one shifted.
 `Successor` also wants a default wherever the source has one.
 
 **Tests.** `SuccessorOptionsTest.aCatchUpAfterADroppedColumn…` and `aCopyNeedsADefault…`.

@@ -109,12 +109,16 @@ class SuccessorOptionsTest extends OnFollowedTable {
     execute(admin, "CREATE TABLE s (id int PRIMARY KEY, fee int, amount int)");
     execute(admin, "INSERT INTO s VALUES (1, 1, 100)");
     execute(admin, "CREATE TABLE next (PRIMARY KEY (id)) AS TABLE s");
+    execute(admin, "CREATE TABLE renamed (k PRIMARY KEY, f, a) AS TABLE s");
     execute(admin, "ALTER TABLE s DROP fee");
     String later = " SELECT * FROM s WHERE _seq >= 0";
     execute(admin, "INSERT INTO s VALUES (2, 200)");
 
     refused("55000", admin, "INSERT INTO next" + later);
     execute(admin, "INSERT INTO next (id, amount)" + later);
+    refused("55000", admin, "INSERT INTO next" + later);
+    refused("55000", admin, "INSERT INTO renamed" + later);
+    execute(admin, "INSERT INTO renamed SELECT id, 0, sum(amount) FROM s GROUP BY id");
     execute(admin, RENAMES);
     assertThat(number(job, "SELECT sum(amount) FROM s")).isEqualTo(300);
   }

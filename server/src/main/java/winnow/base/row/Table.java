@@ -103,6 +103,10 @@ public record Table(
             .allMatch(at -> own.get(at).takesValuesOf(earlier.fields.get(at)));
   }
 
+  public boolean hasDroppedColumn() {
+    return fields.stream().anyMatch(field -> field.isDropped() && !field.equals(Field.SPACER));
+  }
+
   /** The positions of the columns that are not dropped. */
   public int[] columnsInUse() {
     int[] positions = new int[fields.size()];

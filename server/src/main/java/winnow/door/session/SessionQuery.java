@@ -25,7 +25,6 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.PastNames;
-import winnow.door.copy.Target;
 import winnow.door.session.backend.TransactionStatus;
 import winnow.door.session.role.Access;
 import winnow.door.session.role.Privilege;
@@ -282,8 +281,8 @@ public final class SessionQuery {
   }
 
   /** See {@link Transaction#requireUnshifted}. */
-  void requireUnshifted(Target target) {
-    session.transaction().requireUnshifted(target, plan);
+  void requireUnshifted(Table copy) {
+    session.transaction().requireUnshifted(copy, plan);
   }
 
   /** Says that the rows of its last run have gone into this table. */

@@ -183,7 +183,9 @@ public final class Writes {
     query.fillKeys(target::isKey);
     try (Batches selected = query.run(arguments)) {
       refuseChangedParameters(query, arguments, target);
-      query.requireUnshifted(target);
+      if (insert.columns().isEmpty()) {
+        query.requireUnshifted(target.table());
+      }
       long rows =
           load(
               target.table(),

@@ -64,12 +64,6 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
     return byName.values().stream().flatMap(List::stream).anyMatch(one -> one.from > watermark);
   }
 
-  public boolean hasFreedAnyAfter(long watermark) {
-    return byName.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(one -> !one.isOpen() && one.until > watermark);
-  }
-
   /** The first watermark at which the name no longer meant the target, or else the highest. */
   public long lostAt(String name, long target) {
     return of(name).stream()

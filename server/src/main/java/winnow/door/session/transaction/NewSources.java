@@ -68,18 +68,11 @@ record NewSources(TreePMap<String, Link> links) {
     return new NewSources(links.plusAll(made));
   }
 
-  /** Whether a table that has filled the copy has dropped or renamed a column since. */
-  boolean hasLostColumn(Table copy, Set<Long> sources, Catalog catalog) {
+  /** Those of these tables that have filled the copy before. */
+  Stream<Table> earlierSources(Table copy, Set<Long> tables, Catalog catalog) {
     return over(TableSources.of(catalog, copy.id())).stream()
-        .filter(link -> link.copy() == copy.id() && sources.contains(link.source()))
-        .anyMatch(
-            link ->
-                catalog
-                    .objects()
-                    .past()
-                    .of(link.source())
-                    .columns()
-                    .hasFreedAnyAfter(link.watermark()));
+        .filter(link -> link.copy() == copy.id() && tables.contains(link.source()))
+        .flatMap(link -> Stream.ofNullable(catalog.table(link.source())));
   }
 
   /** Stored links, as the transaction leaves them, and with all of its own. */

@@ -1,6 +1,7 @@
 package winnow.door.session.transaction;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -22,7 +24,6 @@ import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.PastNames;
-import winnow.door.copy.Target;
 import winnow.door.session.backend.Backend;
 import winnow.door.session.backend.Outcomes;
 import winnow.door.session.backend.TransactionStatus;
@@ -108,24 +109,30 @@ public final class Transaction {
   }
 
   /**
-   * Refuses a query that adds to a copy, if a dropped column of its source has moved the later ones
-   * into their neighbours' places. Those rows would win for good.
+   * For an INSERT that names no columns. Once a copy's source has dropped a column, its {@code *}
+   * may put the later ones into their neighbours' places, and those rows would win for good.
    */
-  public void requireUnshifted(Target copy, QueryEngine.Prepared query) {
+  public void requireUnshifted(Table copy, QueryEngine.Prepared query) {
+    List<String> given = namesOf(query.fields());
+    List<String> filled = namesOf(copy.visible().fields());
+    if (!session.variables().checksCopies() || Collections.indexOfSubList(filled, given) == 0) {
+      return;
+    }
     Catalog catalog = node.ledger().state().catalog();
-    for (int at = 0; at < query.fields().size() && session.variables().checksCopies(); at++) {
-      String given = query.fields().get(at).name();
-      String filled = copy.field(at).name();
-      if (!given.equals(filled)
-          && copy.table().indexOf(given) >= 0
-          && copied.added().hasLostColumn(copy.table(), query.tables(), catalog)) {
+    for (Table source : copied.added().earlierSources(copy, query.tables(), catalog).toList()) {
+      if (source.hasDroppedColumn()
+          && Collections.indexOfSubList(given, namesOf(source.visible().fields())) >= 0) {
         throw new WinnowException(
             SqlState.WRONG_STATE,
-            "\"%s\" would go into column \"%s\" of the copy, whose source has lost a column"
-                .formatted(given, filled),
-            "Drop that column from the copy too, or name the columns after INSERT INTO.");
+            "\"%s\" has dropped a column, so its columns may no longer line up with those of \"%s\""
+                .formatted(source.name(), copy.name()),
+            "Name the columns that they go into, after INSERT INTO.");
       }
     }
+  }
+
+  private static List<String> namesOf(List<Field> fields) {
+    return fields.stream().map(Field::name).toList();
   }
 
   /** Notes that the rows of a query, which read at this watermark, have gone into a table. */
