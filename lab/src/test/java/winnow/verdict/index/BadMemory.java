@@ -38,6 +38,17 @@ public final class BadMemory {
     }
   }
 
+  /** Clears two bits of each word of the filter that has them, which keeps every parity. */
+  public static void clearPairsInFilter(KeyIndex index) {
+    for (Object part : (Object[]) read(((Runs) read(index, "runs")).filter(), "parts")) {
+      LongBuffer words = (LongBuffer) read(part, "words");
+      for (int word = 0; word < words.capacity(); word++) {
+        long lessOne = words.get(word) & (words.get(word) - 1);
+        words.put(word, lessOne == 0 ? words.get(word) : lessOne & (lessOne - 1));
+      }
+    }
+  }
+
   /** Every key then seems to rise, and so to be new. */
   public static void spoilMaxima(KeyIndex index) {
     for (Object ofTable : ((Map<?, ?>) read(read(index, "rising"), "byTable")).values()) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.roaringbitmap.RoaringBitmap;
+import winnow.KnownBug;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.sim.SimNode;
@@ -221,6 +222,22 @@ class WrongVerdictTest {
 
     alone.verify();
     assertThat(alone.state().order().excluded()).isEqualTo(keys("new").size());
+  }
+
+  @Test
+  void norOneThatPairsOfFlippedBitsHide() throws Exception {
+    Court alone = new Court(8, 1);
+    long only = alone.createTable("t");
+    alone.number(only, List.of(keys("new")));
+    alone.world.runFor(200);
+    alone.indexesOn(alone.world.member(1)).forEach(BadMemory::clearPairsInFilter);
+
+    alone.number(only, List.of(keys("new")));
+
+    long excluded = alone.state().order().excluded();
+    KnownBug.shows(
+        "resends that lost",
+        () -> assertThat(excluded).as("resends that lost").isEqualTo(keys("new").size()));
   }
 
   private static void spoilMemory(Court court, SimNode node, Spoiled part) throws Exception {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.cluster.ledger.LedgerState;
 
 /**
@@ -75,6 +76,22 @@ class ResumedVoterTest {
     cluster.heal();
     await("its vote", follower::hasWholeLog);
     assertThat(version(follower)).isEqualTo(version);
+  }
+
+  /** It cannot tell that from having been saved and resumed. */
+  @Test
+  void aVoterThatWasOnlyPausedForLongServesBesideADeadOne() {
+    third.stop();
+    cluster.isolate(follower);
+    follower.skip(2 * Standstills.PAUSE_MILLIS);
+    await("its doubt", () -> !follower.isCurrent());
+    cluster.heal();
+
+    await("a verdict", () -> follower.isCurrent() || follower.giveUp().isNotable());
+
+    KnownBug.shows(
+        "whom it waits for",
+        () -> assertThat(follower.awaited()).as("whom it waits for").isEmpty());
   }
 
   @Test

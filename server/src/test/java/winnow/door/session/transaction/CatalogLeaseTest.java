@@ -98,7 +98,7 @@ class CatalogLeaseTest {
   }
 
   @Test
-  void fromLevel3AChangeOutlastsTheLongLeaseOfAMemberThatDoesNotAnswer() throws SQLException {
+  void fromLevel4AChangeOutlastsTheLongLeaseOfAMemberThatDoesNotAnswer() throws SQLException {
     node.propose(new MemberCommand.Found(1, 1, 1, 1, new Member.Place("a", "a", "a", ""))).join();
     node.propose(new MemberCommand.Join(2, new Member.Place("b", "b", "b", ""))).join();
     long startMillis = node.host().nowMillis();
@@ -109,7 +109,7 @@ class CatalogLeaseTest {
   }
 
   @Test
-  void fromLevel3WritesShareOneReadForEachLongLease() throws SQLException {
+  void fromLevel4WritesShareOneReadForEachLongLease() throws SQLException {
     node.propose(new MemberCommand.Found(1, 1, 1, 1, new Member.Place("a", "a", "a", ""))).join();
     long startMillis = node.host().nowMillis();
     for (int i = 0; i < 20; i++) {
