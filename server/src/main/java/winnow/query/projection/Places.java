@@ -65,7 +65,7 @@ final class Places {
   private void withdraw(Object owner, CompletableFuture<Executor> turn) {
     synchronized (this) {
       ArrayDeque<CompletableFuture<Executor>> line = waiting.get(owner);
-      if (line == null || !line.remove(turn)) {
+      if (line == null || !line.removeIf(queued -> queued == turn)) {
         return;
       } else if (line.isEmpty()) {
         waiting.remove(owner);
