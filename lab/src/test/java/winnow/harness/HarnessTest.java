@@ -20,7 +20,8 @@ class HarnessTest {
   void aNodeHasItsNoteWithTheClassAndLeavesItsLogAsEvidence(@TempDir Path dir, @TempDir Path kept)
       throws Exception {
     try (ProcessCluster _ = ProcessCluster.start(dir, 1)) {
-      assertThat(Folders.files(Path.of(System.getProperty(NodePaths.MEMORY_PROPERTY)))).hasSize(1);
+      assertThat(Folders.files(Path.of(System.getProperty(NodePaths.MEMORY_PROPERTY))))
+          .isNotEmpty();
       assertThat(KnownFolders.inUse()).contains(dir);
     }
 

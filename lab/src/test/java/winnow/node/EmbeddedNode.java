@@ -1,7 +1,5 @@
 package winnow.node;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.google.common.reflect.Reflection;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -174,6 +172,8 @@ public final class EmbeddedNode implements AutoCloseable {
     machine.close();
     machine.awaitClosed();
     network.close();
-    assertThat(broken).as("broken invariants").isEmpty();
+    if (!broken.isEmpty()) {
+      throw new AssertionError("broken invariants: " + broken, broken.getFirst());
+    }
   }
 }

@@ -58,7 +58,7 @@ class CrowdedNodeTest {
     INSERT
   }
 
-  private enum Shape {
+  enum Shape {
     WIDE_ROWS(1_500, 12),
     LONG_VALUES(1, 2),
     /** In JSON, each row has skipped fields whose names no other row has. */

@@ -79,9 +79,12 @@ class LateWritesTest {
     }
   }
 
+  /** Only sessions, which have virtual threads, are behind. No loop may see the state go back. */
   private LedgerState shown(LedgerState real) {
     latest.accumulateAndGet(
         real, (old, _) -> old != null && old.index() > real.index() ? old : real);
-    return Objects.requireNonNullElse(behind.get(), real);
+    return Thread.currentThread().isVirtual()
+        ? Objects.requireNonNullElse(behind.get(), real)
+        : real;
   }
 }
