@@ -13,6 +13,7 @@ import winnow.base.host.Request;
 import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Premise;
@@ -148,14 +149,14 @@ public record Subscription(
 
   /**
    * The table as its messages know it. A column that is dropped must break no producer, so it is
-   * still read, unless a newer one has its name.
+   * still known, unless a newer one has its name. It is text, so that any value fits.
    */
   public static Table withDroppedColumns(Table table) {
     Table known = table;
     for (int at = table.fields().size() - 1; at >= 0; at--) {
       Field field = table.fields().get(at);
       if (field.isDropped() && !field.name().isEmpty() && known.indexOf(field.name()) < 0) {
-        known = known.withField(at, field.revived());
+        known = known.withField(at, new Field(field.name(), Type.TEXT, false));
       }
     }
     return known;

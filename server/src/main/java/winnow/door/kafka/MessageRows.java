@@ -59,7 +59,7 @@ final class MessageRows {
       return new CopyReader(lines(messages)::read, listed, csv, zone, memory).checking(points);
     }
     if (decoding == null || !decoding.stored.equals(all.table())) {
-      FieldNode root = FieldNode.root(mapping, target.table());
+      FieldNode root = FieldNode.root(mapping, all.table(), target.table());
       // A column that was added later must break no producer, but one that was renamed has lost its
       // field.
       if (subscription.columns().stream().allMatch(name -> target.table().indexOf(name) >= 0)) {

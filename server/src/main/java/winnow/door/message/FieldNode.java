@@ -75,6 +75,9 @@ public final class FieldNode {
   /** In the root, what the rows so far have shown. */
   final QuotedNumbers quotedNumbers = new QuotedNumbers();
 
+  /** In the root, the slots whose values are left out. */
+  int[] droppedSlots = {};
+
   /** In the root, that of the table's key. */
   TimeSpelling keyTimes = TimeSpelling.FULL;
 
@@ -108,15 +111,44 @@ public final class FieldNode {
 
   /** The node of a whole row of this table. */
   public static FieldNode root(Mapping mapping, Table table) {
+    return root(mapping, table, columnsByName(mapping, table));
+  }
+
+  /**
+   * For messages that may still have the fields of dropped columns. Those are left out unread, and
+   * need not come. Only by its exact name does a dropped column keep a field from another.
+   *
+   * @param withDropped the table with those columns under their names
+   */
+  public static FieldNode root(Mapping mapping, Table table, Table withDropped) {
+    ToIntFunction<String> inUse = columnsByName(mapping, table);
+    ToIntFunction<String> any = columnsByName(mapping, withDropped);
+    ToIntFunction<String> slotOf =
+        name -> {
+          int slot = withDropped.indexOf(name) >= 0 ? -1 : inUse.applyAsInt(name);
+          return slot >= 0 ? slot : any.applyAsInt(name);
+        };
+    int[] dropped =
+        Arrays.stream(withDropped.columnsInUse())
+            .filter(slot -> table.fields().get(slot).isDropped())
+            .toArray();
+    Mapping lenient = mapping.notNeeding(name -> Ints.contains(dropped, slotOf.applyAsInt(name)));
+    FieldNode root = root(lenient, withDropped, slotOf);
+    root.droppedSlots = dropped;
+    return root;
+  }
+
+  private static ToIntFunction<String> columnsByName(Mapping mapping, Table table) {
     ColumnNames names = new ColumnNames(table);
     boolean strict = mapping.unknownFields() == Mapping.UnknownFields.REJECT;
-    FieldNode root =
-        root(
-            mapping,
-            name -> {
-              int column = table.indexOf(CopyReader.columnFor(table, name));
-              return column >= 0 || strict ? column : names.find(name);
-            });
+    return name -> {
+      int column = table.indexOf(CopyReader.columnFor(table, name));
+      return column >= 0 || strict ? column : names.find(name);
+    };
+  }
+
+  private static FieldNode root(Mapping mapping, Table table, ToIntFunction<String> slotOf) {
+    FieldNode root = root(mapping, slotOf);
     root.keySlots = table.key();
     root.keyTimes = TimeSpelling.of(table);
     FieldNode rest = root.at(mapping.rest());

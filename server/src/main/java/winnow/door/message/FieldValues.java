@@ -87,6 +87,9 @@ public final class FieldValues {
   /** The slots whose fields the row's type declares, though the row may leave them unset. */
   private final BitSet declared = new BitSet();
 
+  /** The slots whose fields the map looks for inside a null. They are NULL, and not missing. */
+  private final BitSet insideNull = new BitSet();
+
   private ByteSink text = new ByteSink(256);
   private Held[] held = {};
   private long[] spans = {};
@@ -136,6 +139,7 @@ public final class FieldValues {
     conditionsFailed = 0;
     damage = null;
     declared.clear();
+    insideNull.clear();
     skipped.clear();
     found.nextRow();
   }
@@ -158,7 +162,7 @@ public final class FieldValues {
   }
 
   public boolean hasFieldFor(int slot) {
-    return held(slot) != Held.NOTHING || declared.get(slot);
+    return held(slot) != Held.NOTHING || declared.get(slot) || insideNull.get(slot);
   }
 
   /** Whether a reader has to decode this field's value. */
@@ -276,6 +280,18 @@ public final class FieldValues {
   public void putNull(FieldNode field) {
     found.addWithInside(field);
     fill(field, Held.NULL);
+    if (field.isObject) {
+      noteInsideNull(field);
+    }
+  }
+
+  private void noteInsideNull(FieldNode field) {
+    for (FieldNode inner : field.children.values()) {
+      if (inner.places.length > 0) {
+        inner.slots().forEach(insideNull::set);
+      }
+      noteInsideNull(inner);
+    }
   }
 
   void put(FieldNode field, byte[] bytes, int from, int to, Held what) {
@@ -357,6 +373,7 @@ public final class FieldValues {
       held[slot] = held[before];
       spans[slot] = spans[before];
       paths[slot] = paths[before];
+      insideNull.clear(slot);
     }
     if (width > deletions.width()) {
       Arrays.fill(held, deletions.width(), width, Held.NOTHING);
@@ -374,6 +391,9 @@ public final class FieldValues {
   void requireFields() {
     found.requireInRow(conditionsMet);
     requireOneReading();
+    for (int slot : root.droppedSlots) {
+      set(slot, Held.NULL);
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package winnow.door.message;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -171,6 +174,25 @@ public record Mapping(
     }
     fields.addAll(columns.values());
     return List.copyOf(fields);
+  }
+
+  /** With each field optional that only such columns take, and that no condition tests. */
+  Mapping notNeeding(Predicate<String> column) {
+    Set<FieldPath> spare = new HashSet<>(Maps.filterKeys(columns, column::test).values());
+    spare.removeAll(Maps.filterKeys(columns, name -> !column.test(name)).values());
+    spare.removeAll(where.keySet());
+    return new Mapping(
+        columns,
+        rest,
+        where,
+        Set.copyOf(Sets.union(optional, spare)),
+        unknownFields,
+        skipIsStated,
+        epoch,
+        decimalStrings,
+        keysAreNumbers,
+        pointIsStated,
+        round);
   }
 
   /** Whether it takes every row, and every column by its own name. */
