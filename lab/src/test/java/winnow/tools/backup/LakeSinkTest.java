@@ -1,6 +1,7 @@
 package winnow.tools.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
@@ -15,7 +16,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import winnow.base.bucket.S3Bucket;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
+import winnow.lab.cluster.Sql;
 import winnow.node.EmbeddedNode;
 
 /** Sinks into Iceberg tables on a real S3 server, as pyiceberg reads them. */
@@ -93,6 +99,44 @@ class LakeSinkTest {
             "1 files: 450|450000000000000000000004.50|4500000000000|anew",
             "0 files:");
     run("DROP SINK trades");
+  }
+
+  @Test
+  void theSmallestNodeWritesWideAndHugeRows(@TempDir Path dir) throws Exception {
+    try (ProcessCluster small = new ProcessCluster(dir, 1, ProcessCluster.freePort(1), Map.of());
+        Connection db = small.up("256m", List.of()).connect(0)) {
+      String columns =
+          IntStream.range(0, 1500).mapToObj(at -> ", c" + at + " int").collect(joining());
+      execute(db, "CREATE TABLE wide (id int PRIMARY KEY" + columns + ")");
+      for (int from = 0; from < 6000; from += 200) {
+        execute(
+            db,
+            "INSERT INTO wide (id, c1499) SELECT g, -g FROM generate_series(%d, %1$d + 199) g"
+                .formatted(from));
+      }
+      execute(db, "CREATE TABLE huge (id int PRIMARY KEY, v text)");
+      byte[] noise = new byte[3_900_000];
+      new SplittableRandom(1).nextBytes(noise);
+      String text = HexFormat.of().formatHex(noise);
+      for (int id = 0; id < 4; id++) {
+        Sql.copy(db, "huge", id + "," + id + text + "\n");
+      }
+
+      for (String table : List.of("wide", "huge")) {
+        String watermark = rows(db, "SELECT watermark()").getFirst();
+        execute(db, lakes.sink(table, table, table, ""));
+        await(db, "SELECT position >= " + watermark + " FROM sys.sinks");
+        execute(db, "DROP SINK " + table);
+      }
+
+      assertThat(lakes.read("wide", "c1499 = -5999", "id = 0").stream().map(LakeSinkTest::rowsOf))
+          .containsExactly("5999" + "|".repeat(1500) + "-5999", "0" + "|".repeat(1500) + "0");
+      assertThat(lakes.read("huge", "v > '3'").equals(List.of("1 files: 3|3" + text))).isTrue();
+    }
+  }
+
+  private static String rowsOf(String line) {
+    return line.substring(line.indexOf(": ") + 2);
   }
 
   /** A third of them are resends. */

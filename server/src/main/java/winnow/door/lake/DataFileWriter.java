@@ -2,6 +2,7 @@ package winnow.door.lake;
 
 import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +12,11 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
+import winnow.door.copy.ReaderMemory;
 import winnow.door.parquet.ParquetOutput;
 import winnow.door.parquet.RowGroup;
 import winnow.query.exec.vector.Vectors;
@@ -25,10 +28,19 @@ final class DataFileWriter {
   /** A group's rows, and the forms that they take on their way into its pages. */
   private static final int GROUPS_AT_WORK = 3;
 
+  /** What a file's writer keeps for each column of each group. */
+  private static final long FOOTER_BYTES = 1_200;
+
+  /** What a commit keeps for each measured column of each file. */
+  private static final long METRICS_BYTES = 400;
+
   private final BucketFiles bucket;
   private final LakeSchema schema;
   private final long groupBytes;
   private final List<DataFile> written = new ArrayList<>();
+  private final List<RowGroup.Part> parts = new ArrayList<>();
+  private long partBytes;
+  private long footerBytes;
   private Chunks content = new Chunks();
   private @Nullable ParquetFileWriter file;
 
@@ -38,37 +50,75 @@ final class DataFileWriter {
     this.groupBytes = groupBytes;
   }
 
-  static long heldBytes(long groupBytes) {
-    return (GROUPS_PER_FILE + 1 + GROUPS_AT_WORK) * groupBytes;
+  static long heldBytes(long groupBytes, int columns) {
+    return (GROUPS_PER_FILE + 1 + GROUPS_AT_WORK) * groupBytes + 2 * FOOTER_BYTES * columns;
+  }
+
+  /** How many rows of numbers one commit may have, whose files' descriptions it keeps. */
+  static long mostRows(long groupBytes, int columns) {
+    long files =
+        GROUPS_AT_WORK
+            * groupBytes
+            / (METRICS_BYTES * Math.min(columns, LakeSchema.MEASURED_COLUMNS));
+    long groups =
+        Math.clamp(GROUPS_PER_FILE * groupBytes / (FOOTER_BYTES * columns), 1, GROUPS_PER_FILE);
+    return files * groups * groupBytes / ((long) Long.BYTES * columns);
   }
 
   List<DataFile> write(Batches rows) throws IOException {
-    List<RowGroup.Part> parts = new ArrayList<>();
-    long bytes = 0;
-    for (Batch next = rows.next(); next != null; next = rows.next()) {
-      Batch batch = RowGroup.stored(next, schema.fields());
-      if (batch.rows() > 0) {
-        parts.add(new RowGroup.Part(Vectors.plainBytes(batch), () -> batch));
-        bytes += parts.getLast().bytes();
-      }
-      if (bytes >= groupBytes) {
-        addGroup(parts);
-        bytes = 0;
-      }
+    try {
+      rows.forEach(this::add);
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
     }
-    addGroup(parts);
+    addGroup();
     endFile();
     return written;
   }
 
-  private void addGroup(List<RowGroup.Part> parts) throws IOException {
-    if (!parts.isEmpty()) {
-      file = file == null ? RowGroup.begin(content, schema.parquet()) : file;
-      RowGroup.of(schema.parquet(), parts).addTo(file);
-      parts.clear();
-      if (file.getPos() >= GROUPS_PER_FILE * groupBytes) {
-        endFile();
+  /** A batch may be many groups' worth. */
+  private void add(Batch batch) {
+    long rowBytes = Math.ceilDiv(Vectors.plainBytes(batch), Math.max(1, batch.rows()));
+    try {
+      for (int from = 0, to; from < batch.rows(); from = to) {
+        if (rowBytes > groupBytes) {
+          addGroup();
+        }
+        to =
+            from
+                + Math.clamp(
+                    Math.ceilDiv(groupBytes - partBytes, Math.max(1, rowBytes)),
+                    1,
+                    batch.rows() - from);
+        Batch part = RowGroup.stored(batch.slice(from, to), schema.fields());
+        parts.add(new RowGroup.Part(rowBytes * part.rows(), () -> part));
+        partBytes += parts.getLast().bytes();
+        if (partBytes >= groupBytes) {
+          addGroup();
+        }
       }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** A huge row is beyond what was reserved, and compressing it would copy it thrice more. */
+  private void addGroup() throws IOException {
+    if (parts.isEmpty()) {
+      return;
+    }
+    boolean isHuge = partBytes > GROUPS_AT_WORK * groupBytes;
+    if (isHuge) {
+      ReaderMemory.awaitHeap(2 * partBytes);
+    }
+    file = file == null ? RowGroup.begin(content, schema.parquet()) : file;
+    var codec = isHuge ? CompressionCodecName.UNCOMPRESSED : CompressionCodecName.SNAPPY;
+    RowGroup.of(schema.parquet(), parts, codec).addTo(file);
+    parts.clear();
+    partBytes = 0;
+    footerBytes += FOOTER_BYTES * schema.fields().size();
+    if (isHuge || file.getPos() + footerBytes >= GROUPS_PER_FILE * groupBytes) {
+      endFile();
     }
   }
 
@@ -85,6 +135,7 @@ final class DataFileWriter {
               .withMetrics(schema.metrics(file.getFooter().getBlocks()))
               .build());
       file = null;
+      footerBytes = 0;
       content = new Chunks();
     }
   }

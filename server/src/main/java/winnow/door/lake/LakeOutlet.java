@@ -79,7 +79,10 @@ public final class LakeOutlet implements SinkOutlet {
 
   @Override
   public Pace pace() {
-    return new Pace(target.everyMillis(), SNAPSHOT_ROWS, SNAPSHOT_ROWS, false);
+    long rows =
+        Math.min(
+            SNAPSHOT_ROWS, DataFileWriter.mostRows(groupBytes(), today().columnsInUse().length));
+    return new Pace(target.everyMillis(), rows, rows, false);
   }
 
   @Override
@@ -135,14 +138,27 @@ public final class LakeOutlet implements SinkOutlet {
   }
 
   @Override
-  public void stage(SinkRows rows) throws IOException {
-    long groupBytes = Math.clamp(node.host().memoryBytes() / HEAP_PER_GROUP, 1 << 19, 16 << 20);
-    try (Reservation memory = node.reserve()) {
-      memory.require(DataFileWriter.heldBytes(groupBytes), "a sink's files");
-      LakeSchema schema = LakeSchema.of(rows.table());
-      staged =
-          new Staged(schema, new DataFileWriter(files, schema, groupBytes).write(rows.batches()));
+  public Room reserveFor(Table shape) {
+    Reservation memory = node.reserve();
+    try {
+      memory.require(
+          DataFileWriter.heldBytes(groupBytes(), shape.columnsInUse().length), "a sink's files");
+    } catch (RuntimeException refusal) {
+      memory.close();
+      throw refusal;
     }
+    return memory::close;
+  }
+
+  private long groupBytes() {
+    return Math.clamp(node.host().memoryBytes() / HEAP_PER_GROUP, 1 << 19, 16 << 20);
+  }
+
+  @Override
+  public void stage(SinkRows rows) throws IOException {
+    LakeSchema schema = LakeSchema.of(rows.table());
+    staged =
+        new Staged(schema, new DataFileWriter(files, schema, groupBytes()).write(rows.batches()));
   }
 
   @Override

@@ -29,6 +29,9 @@ import winnow.door.parquet.RowGroup;
  */
 record LakeSchema(List<Field> fields, Schema iceberg) {
   /** Of a text in a bound. */
+  /** Manifests have counts and bounds for the first so many, as by Iceberg's own default. */
+  static final int MEASURED_COLUMNS = 100;
+
   private static final int BOUND_LENGTH = 32;
 
   static LakeSchema of(Table table) {
@@ -72,7 +75,7 @@ record LakeSchema(List<Field> fields, Schema iceberg) {
     Map<Integer, Long> nulls = new HashMap<>();
     Map<Integer, ByteBuffer> lower = new HashMap<>();
     Map<Integer, ByteBuffer> upper = new HashMap<>();
-    for (int i = 0; i < fields.size(); i++) {
+    for (int i = 0; i < Math.min(fields.size(), MEASURED_COLUMNS); i++) {
       Types.NestedField column = iceberg.columns().get(i);
       Statistics<?> all =
           Statistics.createStats(groups.getFirst().getColumns().get(i).getPrimitiveType());

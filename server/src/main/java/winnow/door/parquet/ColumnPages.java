@@ -30,6 +30,9 @@ final class ColumnPages {
   /** With more, a number's code would save little. */
   private static final int MOST_CODED_NUMBERS = 1 << 14;
 
+  /** A value of this length is not copied on its way into a page. */
+  private static final int LONG_BYTES = 256 << 10;
+
   private final PrimitiveType stored;
   private final PrimitiveTypeName form;
   private final PageWriter pages;
@@ -127,11 +130,15 @@ final class ColumnPages {
     return new BytesColumn(data, offsets, null, count);
   }
 
-  /** The bounds copy what they keep, since the array counts as reused. */
+  /** The bounds copy a short value that they keep, so as not to keep its whole array. */
   private static void addBounds(BytesColumn values, Statistics<?> bounds) {
     for (int row = 0; row < values.size(); row++) {
+      int from = values.offsets()[row];
+      int length = values.length(row);
       bounds.updateStats(
-          Binary.fromReusedByteArray(values.data(), values.offsets()[row], values.length(row)));
+          length < LONG_BYTES
+              ? Binary.fromReusedByteArray(values.data(), from, length)
+              : Binary.fromConstantByteArray(values.data(), from, length));
     }
   }
 
@@ -182,6 +189,10 @@ final class ColumnPages {
     int length = offsets[count] - offsets[0];
     if (form != PrimitiveTypeName.BINARY) {
       return BytesInput.from(values.data(), offsets[0], length);
+    }
+    if (count == 1 && length >= LONG_BYTES) {
+      return BytesInput.concat(
+          BytesInput.fromInt(length), BytesInput.from(values.data(), offsets[0], length));
     }
     byte[] bytes = new byte[length + Integer.BYTES * count];
     for (int row = 0, at = 0; row < count; row++) {

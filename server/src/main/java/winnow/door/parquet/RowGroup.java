@@ -10,7 +10,9 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -45,6 +47,8 @@ public record RowGroup(long rows, ColumnChunkPageWriteStore pages) {
   /** Rows that arrived in this many bytes make one page of each column. */
   private static final int PAGES_BYTES = 192 << 10;
 
+  private static final int LEAST_PAGE_BYTES = 1 << 10;
+
   private static final ParquetProperties PROPERTIES = ParquetProperties.builder().build();
 
   /** A batch, each column in the form that a table gives to its field, and about its size. */
@@ -77,33 +81,45 @@ public record RowGroup(long rows, ColumnChunkPageWriteStore pages) {
 
   /** An infinite date or time becomes the largest or least value. */
   public static RowGroup of(MessageType schema, List<Part> batches) throws IOException {
+    return of(schema, batches, CompressionCodecName.SNAPPY);
+  }
+
+  public static RowGroup of(MessageType schema, List<Part> batches, CompressionCodecName codec)
+      throws IOException {
     CompressionCodecFactory codecs =
         new CodecFactory(new PlainParquetConfiguration(), PROPERTIES.getPageSizeThreshold());
     var pages =
         new ColumnChunkPageWriteStore(
-            codecs.getCompressor(CompressionCodecName.SNAPPY),
+            codecs.getCompressor(codec),
             schema,
             HeapByteBufferAllocator.getInstance(),
             PROPERTIES.getColumnIndexTruncateLength());
-    List<ColumnPages> columns = new ArrayList<>();
-    for (ColumnDescriptor column : schema.getColumns()) {
-      columns.add(new ColumnPages(column.getPrimitiveType(), pages.getPageWriter(column)));
-    }
+    List<ColumnDescriptor> descriptors = schema.getColumns();
+    Map<Integer, ColumnPages> unfinished = new HashMap<>();
+    long pagesBytes = Math.max(PAGES_BYTES, (long) LEAST_PAGE_BYTES * descriptors.size());
     long rows = 0;
     for (int next = 0; next < batches.size(); ) {
       List<Batch> parts = new ArrayList<>();
-      for (long bytes = 0; next < batches.size() && bytes < PAGES_BYTES; next++) {
+      for (long bytes = 0; next < batches.size() && bytes < pagesBytes; next++) {
         parts.add(batches.get(next).batch().get());
         bytes += batches.get(next).bytes();
       }
       Batch joined = Joining.join(parts);
-      for (int i = 0; i < columns.size() && joined.rows() > 0; i++) {
-        columns.get(i).addPage(joined.column(i), joined.rows());
+      for (int i = 0; i < descriptors.size(); i++) {
+        ColumnDescriptor stored = descriptors.get(i);
+        ColumnPages column =
+            unfinished.computeIfAbsent(
+                i, _ -> new ColumnPages(stored.getPrimitiveType(), pages.getPageWriter(stored)));
+        if (joined.rows() > 0) {
+          column.addPage(joined.column(i), joined.rows());
+        }
+        // At once, so that a small group of many columns has one dictionary at a time.
+        if (next == batches.size()) {
+          column.finish();
+          unfinished.remove(i);
+        }
       }
       rows += joined.rows();
-    }
-    for (ColumnPages column : columns) {
-      column.finish();
     }
     codecs.release();
     return new RowGroup(rows, pages);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Table;
 import winnow.cluster.ledger.StoredSink;
 
 /** One writer's way into a sink's target. Calls block. After any failure it is only closed. */
@@ -71,6 +72,20 @@ public interface SinkOutlet extends AutoCloseable {
 
   /** Tells the target as it is now from any other that has had its name. It is not empty. */
   String targetId() throws IOException;
+
+  /** Memory that is given back by closing. */
+  interface Room extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /**
+   * Takes what {@link #stage} needs. It comes before any row is read, since a scan of huge rows
+   * leaves nothing to others.
+   */
+  default Room reserveFor(Table shape) {
+    return () -> {};
+  }
 
   /** Takes rows, which nobody sees before the commit. */
   void stage(SinkRows rows) throws IOException;

@@ -116,11 +116,14 @@ final class SinkRun {
    * @param evenNone whether to commit also if only the position moves
    */
   long write(SinkRows rows, boolean evenNone) throws IOException {
-    Counted counted = new Counted(rows.batches());
-    if (counted.first != null) {
-      outlet.stage(new SinkRows(rows.table(), rows.end(), counted));
-    } else if (!evenNone) {
-      return 0;
+    Counted counted;
+    try (var _ = outlet.reserveFor(rows.table())) {
+      counted = new Counted(rows.batches());
+      if (counted.first != null) {
+        outlet.stage(new SinkRows(rows.table(), rows.end(), counted));
+      } else if (!evenNone) {
+        return 0;
+      }
     }
     commit(rows.end());
     return counted.rows;
