@@ -16,6 +16,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -226,6 +228,33 @@ class ColdRowsTest {
       await(() -> catchThrowable(() -> execute(db, renamed)) == null);
       assertThat(rows(db, "SELECT moving_from FROM sys.storage")).containsExactly("");
       server.close();
+      assertThat(rows(db, "SELECT note FROM t")).containsExactly("first");
+    }
+  }
+
+  @Test
+  void aMoveCopiesAgainWhatTheNewStoreHasLostSinceAFailedTry() throws Exception {
+    try (BrokenDownloads way = new BrokenDownloads(server);
+        EmbeddedNode node = EmbeddedNode.start(dir, SETTINGS);
+        Connection db = node.connect(0)) {
+      execute(db, TABLE + "; INSERT INTO t (id, note) VALUES (1, 'first')");
+      execute(db, server.setting("p", ""));
+      cool(db);
+      way.breaks = call -> call.startsWith("PUT") && call.contains("/q/checkpoints/");
+      execute(db, server.setting("q", "").replace(server.endpoint(), way.endpoint()));
+      await(() -> way.broken.get() > 0);
+      server.request("/" + server.objects("q/segments/").getFirst(), "-XDELETE");
+      // The store mends when a try begins, which lists the checkpoints.
+      AtomicBoolean isMended = new AtomicBoolean();
+      Predicate<String> full = way.breaks;
+      way.breaks =
+          call -> {
+            isMended.compareAndSet(false, call.contains("list-type"));
+            return !isMended.get() && full.test(call);
+          };
+
+      await(() -> rows(db, "SELECT moving_from FROM sys.storage").equals(List.of("")));
+      assertThat(server.objects("q/segments/")).hasSameSizeAs(server.objects("p/segments/"));
       assertThat(rows(db, "SELECT note FROM t")).containsExactly("first");
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.bucket.ObjectStore;
@@ -66,6 +67,23 @@ record BucketScrub(
             context.loop());
   }
 
+  /**
+   * Fails unless the store still has what a checkpoint adds. That may have been read back hours
+   * ago, before an outage. A store that has lost one may have lost all, so the next try begins
+   * anew.
+   */
+  CompletableFuture<?> confirm(List<Piece> added) {
+    return inBatches(
+        added,
+        piece ->
+            unlessLost(
+                () -> check(piece, false),
+                () -> {
+                  context.savedSegments().clear();
+                  throw HashedObjects.missingOrDamaged(piece.name());
+                }));
+  }
+
   private CompletableFuture<ItemPage> page(StoredCheckpoint before) {
     String hash = before.unscrubbed();
     return hash.isEmpty()
@@ -95,13 +113,17 @@ record BucketScrub(
         checks.add(() -> unlessLost(() -> check(pages, wholly), () -> putBack(pages)));
       }
     }
+    return inBatches(checks, Supplier::get);
+  }
+
+  private <T> CompletableFuture<?> inBatches(List<T> all, Function<T, CompletableFuture<?>> check) {
     CompletableFuture<?> done = completedFuture(true);
-    for (List<Supplier<CompletableFuture<?>>> some : Lists.partition(checks, AT_ONCE)) {
+    for (List<T> some : Lists.partition(all, AT_ONCE)) {
       done =
           done.thenComposeAsync(
               _ ->
                   CompletableFuture.allOf(
-                      some.stream().map(Supplier::get).toArray(CompletableFuture[]::new)),
+                      some.stream().map(check).toArray(CompletableFuture[]::new)),
               context.loop());
     }
     return done;

@@ -80,16 +80,17 @@ final class CheckpointTry {
     CompletableFuture<List<SavedItem>> times =
         then(uploaded, _ -> saveTimes(cut, end.sound().cut().stampPages()));
     BucketScrub scrub = new BucketScrub(context, bucket, occasion, cut, this::isNeeded);
-    return then(times, _ -> scrub.after(end.sound()))
+    CompletableFuture<String> unscrubbed = then(times, _ -> scrub.after(end.sound()));
+    return then(unscrubbed, _ -> scrub.confirm(uploaded.resultNow()))
         .thenApplyAsync(
-            unscrubbed ->
+            _ ->
                 plan.finish(
                     end.number() + 1,
                     ledger.bookmark(cut.index()),
                     millis,
                     uploaded.resultNow(),
                     times.resultNow(),
-                    unscrubbed,
+                    unscrubbed.resultNow(),
                     pageItems()),
             context.loop());
   }
