@@ -47,4 +47,4 @@ We went by the library's issues, the draft of the notes for 1.1.0, and both vers
 
 To look for others, 1.0.1 read 120 files from pyarrow, with 3.8 million rows. They mixed sparse, dense and long runs of NULLs, groups, lists beside them, both page versions, and plain, dictionary and delta encodings. Every value was right.
 
-**Upgraded since,** when [damaged pages](bugs/parquet-damage-loads.md) were shown to load. That page has what 1.1.0 still lets through.
+**Not upgraded.** 1.1.0 was tried when [damaged pages](bugs/parquet-damage-loads.md) were shown to load, and refuses every file of fastparquet. Both versions refuse a page whose count of NULLs is -1, which parquet-java before 1.18 writes when statistics are off.

@@ -68,6 +68,14 @@ final class ParquetColumn {
     place = places.removeLast();
     groups = Ints.toArray(places);
     type = typeOf(schema);
+    Integer bytes = schema.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY ? schema.typeLength() : null;
+    if (bytes != null
+        && schema.logicalType() instanceof LogicalType.DecimalType decimal
+        && decimal.precision() > (Byte.SIZE * bytes - 1) * Math.log10(2)) {
+      throw Problems.of(
+          "its column \"%s\" has too few bytes for its digits, so the file is damaged"
+              .formatted(name()));
+    }
     isBytes =
         type.equals(Type.BYTEA)
             || schema.logicalType() instanceof LogicalType.StringType

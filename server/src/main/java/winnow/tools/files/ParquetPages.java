@@ -1,7 +1,6 @@
 package winnow.tools.files;
 
 import com.google.common.io.CountingInputStream;
-import dev.hardwood.internal.compression.DecompressorFactory;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.FileMetaData;
@@ -12,8 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,22 +33,15 @@ import winnow.tools.client.Problems;
 final class ParquetPages {
   private static final int BUFFER_BYTES = 512;
 
-  private final ParquetInput input;
   private final FileChannel channel;
-  private final DecompressorFactory codecs;
 
-  private ParquetPages(ParquetInput input, FileChannel channel, DecompressorFactory codecs) {
-    this.input = input;
+  private ParquetPages(FileChannel channel) {
     this.channel = channel;
-    this.codecs = codecs;
   }
 
   /** Throws unless each of these flat columns has one value for each row. */
-  static void requireRows(
-      ParquetInput input,
-      FileMetaData footer,
-      List<ColumnSchema> columns,
-      DecompressorFactory codecs) {
+  static void requireRows(Path file, FileMetaData footer, List<ColumnSchema> columns) {
+    requireFooter(file);
     long rows = footer.rowGroups().stream().mapToLong(RowGroup::numRows).sum();
     if (rows < footer.numRows()) {
       throw Problems.of(
@@ -57,15 +51,27 @@ final class ParquetPages {
     columns.parallelStream()
         .forEach(
             column -> {
-              try (FileChannel channel = FileChannel.open(input.path)) {
+              try (FileChannel channel = FileChannel.open(file)) {
                 for (RowGroup group : footer.rowGroups()) {
-                  new ParquetPages(input, channel, codecs)
+                  new ParquetPages(channel)
                       .require(column, group.columns().get(column.columnIndex()), group.numRows());
                 }
               } catch (IOException unreadable) {
                 throw new UncheckedIOException(unreadable.getMessage(), unreadable);
               }
             });
+  }
+
+  /** The library passes over a field that is damaged, and goes on without it. */
+  private static void requireFooter(Path file) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      long end = channel.size() - 2 * Integer.BYTES;
+      channel.read(length, end);
+      Util.readFileMetaData(new ParquetPages(channel).from(end - length.getInt(0)));
+    } catch (IOException damaged) {
+      throw Problems.of("its footer is damaged: " + damaged.getMessage());
+    }
   }
 
   private void require(ColumnSchema column, ColumnChunk chunk, long rows) throws IOException {
@@ -105,13 +111,12 @@ final class ParquetPages {
     long end = at + chunk.totalCompressedSize();
     Map<Long, Integer> pages = new LinkedHashMap<>();
     ParquetRuns runs =
-        new ParquetRuns(column.maxDefinitionLevel(), codecs.getDecompressor(chunk.codec()));
+        new ParquetRuns(column.maxDefinitionLevel(), new ParquetCodec(chunk.codec()));
     long values = 0;
     while (values < rows && at < end) {
       CountingInputStream bytes = new CountingInputStream(from(at));
       PageHeader page = Util.readPageHeader(bytes);
       requireReadableNulls(column, page);
-      input.note(at, page);
       int count = valuesOf(page);
       pages.put(at, count);
       values += count;
@@ -126,7 +131,7 @@ final class ParquetPages {
     return pages;
   }
 
-  /** Only RLE can be checked. */
+  /** The reader takes every encoding of them for RLE, and can so give NULL for a whole page. */
   private static void requireReadableNulls(ColumnSchema column, PageHeader page) {
     if (column.maxDefinitionLevel() > 0 && page.isSetData_page_header()) {
       Encoding encoding = page.getData_page_header().getDefinition_level_encoding();

@@ -1,7 +1,7 @@
 package winnow.tools.files;
 
 import com.google.common.collect.Iterables;
-import dev.hardwood.internal.HardwoodContextImpl;
+import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
@@ -43,8 +43,8 @@ public final class ParquetRecords implements Records {
 
   private final Path file;
   private final boolean temporary;
-  private final HardwoodContextImpl context = ParquetLz4.context();
-  private ParquetFileReader reader;
+  private final HardwoodContext context = ParquetCodec.context();
+  private final ParquetFileReader reader;
   private final List<ParquetColumn> columns;
   private final RowReader rows;
   private final Type[] types;
@@ -84,8 +84,7 @@ public final class ParquetRecords implements Records {
       throws IOException {
     this.file = file;
     this.temporary = temporary;
-    ParquetInput input = new ParquetInput(file);
-    this.reader = ParquetFileReader.open(input, context);
+    this.reader = ParquetFileReader.open(new ParquetInput(file), context);
     Mapping mapping = reading.mapping();
     FieldNode root;
     try {
@@ -101,17 +100,9 @@ public final class ParquetRecords implements Records {
             "it is compressed with Brotli", "Write it with Snappy, gzip, LZ4 or Zstandard.");
       }
       ParquetPages.requireRows(
-          input,
-          reader.getFileMetaData(),
-          columns.stream().map(column -> column.schema).toList(),
-          context.decompressorFactory());
-      if (input.hasChanged()) {
-        // The library keeps the end of the file, which it has read for the footer.
-        reader.close();
-        reader = ParquetFileReader.open(input, context);
-      }
+          file, reader.getFileMetaData(), columns.stream().map(column -> column.schema).toList());
       this.rows = reader.rowReader();
-    } catch (IOException | RuntimeException unreadable) {
+    } catch (RuntimeException unreadable) {
       reader.close();
       context.close();
       throw unreadable;
@@ -237,13 +228,9 @@ public final class ParquetRecords implements Records {
   }
 
   private boolean advance() {
-    try {
-      if (!pending && rows.hasNext()) {
-        rows.next();
-        pending = true;
-      }
-    } catch (IOException unreadable) {
-      throw new UncheckedIOException(unreadable.getMessage(), unreadable);
+    if (!pending && rows.hasNext()) {
+      rows.next();
+      pending = true;
     }
     return pending;
   }

@@ -1,7 +1,7 @@
 package winnow.tools.files;
 
-import dev.hardwood.internal.DecodeBuffers;
 import dev.hardwood.internal.compression.Decompressor;
+import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,9 +16,13 @@ import org.apache.parquet.format.PageHeader;
  * ends early as far as it goes. Either moves values to other rows.
  */
 final class ParquetRuns {
+  /** Differences come in blocks, and those in parts, of multiples of so many values. */
+  private static final int DELTA_BLOCK = 128;
+
+  private static final int DELTA_PART = 32;
+
   private final int presentLevel;
   private final Decompressor codec;
-  private final DecodeBuffers scratch = ParquetLz4.scratch();
   private int dictionarySize;
 
   /** The column lies in no list. */
@@ -28,7 +32,7 @@ final class ParquetRuns {
   }
 
   /** Takes the chunk's pages in their order. */
-  boolean areWhole(PageHeader page, ByteBuffer body) {
+  boolean areWhole(PageHeader page, ByteBuffer body) throws IOException {
     try {
       if (page.isSetDictionary_page_header()) {
         dictionarySize = page.getDictionary_page_header().getNum_values();
@@ -43,7 +47,7 @@ final class ParquetRuns {
     }
   }
 
-  private void checkFirstVersion(PageHeader page, ByteBuffer body) {
+  private void checkFirstVersion(PageHeader page, ByteBuffer body) throws IOException {
     Encoding encoding = page.getData_page_header().getEncoding();
     if (presentLevel > 0 || hasRuns(encoding)) {
       ByteBuffer plain = unpacked(body, page.getUncompressed_page_size());
@@ -52,7 +56,7 @@ final class ParquetRuns {
     }
   }
 
-  private void checkSecondVersion(PageHeader page, ByteBuffer body) {
+  private void checkSecondVersion(PageHeader page, ByteBuffer body) throws IOException {
     DataPageHeaderV2 header = page.getData_page_header_v2();
     take(body, header.getRepetition_levels_byte_length());
     ByteBuffer levels = take(body, header.getDefinition_levels_byte_length());
@@ -68,12 +72,25 @@ final class ParquetRuns {
   private static boolean hasRuns(Encoding encoding) {
     return encoding == Encoding.RLE
         || encoding == Encoding.RLE_DICTIONARY
-        || encoding == Encoding.PLAIN_DICTIONARY;
+        || encoding == Encoding.PLAIN_DICTIONARY
+        || isDelta(encoding);
+  }
+
+  private static boolean isDelta(Encoding encoding) {
+    return encoding == Encoding.DELTA_BINARY_PACKED
+        || encoding == Encoding.DELTA_LENGTH_BYTE_ARRAY
+        || encoding == Encoding.DELTA_BYTE_ARRAY;
   }
 
   private void checkValues(Encoding encoding, ByteBuffer in, int values) {
     if (values > 0 && encoding == Encoding.RLE) {
       walk(counted(in), 1, values, 1, false);
+    } else if (values > 0 && isDelta(encoding)) {
+      int block = varint(in);
+      int parts = varint(in);
+      if (block % DELTA_BLOCK != 0 || parts <= 0 || block % ((long) parts * DELTA_PART) != 0) {
+        throw new IndexOutOfBoundsException("blocks of " + block + " in " + parts + " parts");
+      }
     } else if (values > 0 && hasRuns(encoding)) {
       walk(in, Byte.toUnsignedInt(in.get()), values, dictionarySize - 1, false);
     }
@@ -100,8 +117,8 @@ final class ParquetRuns {
       if (isPacked) {
         // Some writers do not fill up the last group of eight.
         long bytes = (header >>> 1) * width;
-        long length = Math.max(bytes - width + 1, Math.min(bytes, in.remaining()));
-        ByteBuffer bits = take(in, Math.min(length, bytes));
+        long needed = Math.max(bytes - width + 1, Math.ceilDiv((long) run * width, Byte.SIZE));
+        ByteBuffer bits = take(in, Math.min(bytes, Math.max(needed, in.remaining())));
         for (int at = 0; counts && at < run; at++) {
           found += valueAt(bits, at, width, highest) == highest ? 1 : 0;
         }
@@ -134,8 +151,8 @@ final class ParquetRuns {
     }
   }
 
-  private ByteBuffer unpacked(ByteBuffer packed, int length) {
-    return ByteBuffer.wrap(codec.decompress(packed, length, new byte[length], scratch));
+  private ByteBuffer unpacked(ByteBuffer packed, int length) throws IOException {
+    return ByteBuffer.wrap(codec.decompress(packed, length));
   }
 
   /** The bytes that follow their length. */

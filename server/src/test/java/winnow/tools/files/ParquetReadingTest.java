@@ -157,7 +157,7 @@ class ParquetReadingTest {
         });
 
     assertThatThrownBy(() -> read(TEXTS, file, ""))
-        .hasMessageContaining("past the end of the column");
+        .hasMessageContaining("past the end of its column");
   }
 
   /** No checksum covers a page's header. */
