@@ -65,6 +65,7 @@ final class Health {
   private final Ledger ledger;
   private final Lag lag;
   private final Lookout lookout;
+  private final ViewAlarms views;
   private volatile @Nullable Counted counted;
 
   /**
@@ -75,6 +76,7 @@ final class Health {
     this.ledger = ledger;
     this.lag = lag;
     lookout = new Lookout(host, ledger);
+    views = new ViewAlarms(host, ledger);
     gauge("winnow.watermark", () -> ledger.state().watermark());
     gauge("winnow.watermark.age.seconds", () -> lag.millis() / 1000.0);
     gauge("winnow.rows.numbered", () -> ledger.state().order().numbered());
@@ -84,6 +86,7 @@ final class Health {
         "winnow.alarms",
         () ->
             listAlarms(ledger.state(), lostTables.get(), ledger.state().catalog()).size()
+                + views.ofThisNode(ledger.state().catalog()).size()
                 + (ledger.leader() == Network.NOBODY ? 1 : 0));
     gauge("winnow.leader", () -> ledger.leads() ? 1 : 0);
     gauge(
@@ -170,6 +173,8 @@ final class Health {
         listAlarms(outlook.state(), coverage.census().lostTables(), coverage.shown());
     if (!outlook.serves()) {
       alarms.addFirst(outlook.refusal());
+    } else {
+      alarms.addAll(views.ofAllNodes(outlook.state(), coverage.shown()));
     }
     return String.join("; ", alarms);
   }

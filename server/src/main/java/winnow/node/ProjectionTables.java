@@ -99,7 +99,7 @@ final class ProjectionTables {
             .text("condition_columns", one -> one.columns(one.shown().terms().stream()))
             .text("value_columns", one -> one.columns(valuesOf(one.shown())))
             .numberIf("slices", Listed::showsSize, one -> one.entry.slices())
-            .flag("made", one -> one.copies.isMade())
+            .flag("made", one -> one.watermark == 0 || one.copies.isMade())
             .number("uses", Listed::uses)
             .numberIf("stored_rows", Listed::showsSize, one -> one.copies.storedRows())
             .numberIf("bytes", Listed::showsSize, one -> one.copies.bytes())

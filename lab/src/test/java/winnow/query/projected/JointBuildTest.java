@@ -6,9 +6,11 @@ import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,7 +87,12 @@ class JointBuildTest {
       KeptViews.await(db, queries.size());
       assertThat(number(db, JOINT)).isPositive();
       check(db, queries);
-      assertThat(dir.resolve("node-0/groups")).isDirectoryNotContaining("glob:**/draft-*");
+      // A run that a merge has replaced stays a draft for some seconds. Any other would stay for
+      // good.
+      File groups = dir.resolve("node-0/groups").toFile();
+      while (Arrays.stream(groups.list()).anyMatch(name -> name.startsWith("draft-"))) {
+        Pause.millis(100);
+      }
     }
   }
 

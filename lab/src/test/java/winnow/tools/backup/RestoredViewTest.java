@@ -44,6 +44,7 @@ class RestoredViewTest {
       assertThat(fresh.dir().resolve("node-0.log")).content().doesNotContain("Materialized views");
       assertThat(slow.hasActed()).isTrue();
       assertThat(rows(db, "TABLE m")).containsExactly("2|1");
+      assertThat(rows(db, "SELECT learnt FROM sys.projections")).containsExactly("f");
       while (number(db, KEPT) == 0) {
         Pause.millis(20);
       }

@@ -17,6 +17,7 @@ import winnow.query.plan.Datum;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.projection.GroupPositions;
+import winnow.query.projection.KeeperCalls;
 import winnow.query.projection.KeptAggregate;
 import winnow.query.projection.KeptLayout;
 import winnow.query.projection.Projections;
@@ -36,13 +37,15 @@ public final class KeptPlans {
   private static final int FEW_KEYS = 16;
 
   /** Fewer stored rows are added up in about the time that a scan takes to start. */
-  private static final long MANY_STORED_ROWS = 1 << 18;
+  private static final long MANY_STORED_ROWS = 100_000;
 
   /** A stored row is merged, hashed and perhaps sent, and by few nodes. */
   private static final int ROWS_SCANNED_PER_STORED_ROW = 4;
 
   /** A keeper that fills a gap makes and sorts all of its own groups, however few the query has. */
   private static final int ROWS_SCANNED_PER_GAP_ROW = 16;
+
+  private static final int ROWS_TOTALED_PER_GAP_ROW = 1024;
 
   /** Sizes are known only to keepers, so this goes by how many keys a read ranges over. */
   private static final Comparator<Choice> CHEAPEST_FIRST =
@@ -74,6 +77,7 @@ public final class KeptPlans {
   private record Found(
       KeptAggregate asked,
       Plan.Scan scan,
+      ScanCost cost,
       List<Projections.Entry> seen,
       List<Choice> choices,
       List<Projections.Entry> beingMade) {}
@@ -127,7 +131,14 @@ public final class KeptPlans {
       return false;
     }
     List<Projections.Entry> seen = query.shared().views().of(asked.table());
-    Found one = new Found(asked, scanOf(aggregate), seen, new ArrayList<>(), new ArrayList<>(0));
+    Found one =
+        new Found(
+            asked,
+            scanOf(aggregate),
+            new ScanCost(query, aggregate),
+            seen,
+            new ArrayList<>(),
+            new ArrayList<>(0));
     BitSet needed = KeptLayout.columnsOfKeysAndTerms(asked);
     for (Projections.Entry projection : seen) {
       Choice choice = projection.layout().tellsApart(needed) ? choiceOf(one, projection) : null;
@@ -154,14 +165,17 @@ public final class KeptPlans {
     WantedGroups wanted = wanted(match);
     KeptRows.Asked groups =
         new KeptRows.Asked(
-            projection,
-            match.onKeys(),
-            wanted,
-            match.groups(),
-            rollsUp(one, match) && !isLookup(wanted) ? ROWS_SCANNED_PER_GAP_ROW : 1);
+            projection, match.onKeys(), wanted, match.groups(), gapCost(one, match, wanted));
     return isLookup(groups) || KeySearch.keysOf(one.scan) == null
         ? new Choice(one, match, groups)
         : null;
+  }
+
+  private static int gapCost(Found one, ProjectionMatch match, WantedGroups wanted) {
+    if (isLookup(wanted) || !rollsUp(one, match)) {
+      return 1;
+    }
+    return one.cost.mayUseTotals() ? ROWS_TOTALED_PER_GAP_ROW : ROWS_SCANNED_PER_GAP_ROW;
   }
 
   private static int keysRangedOver(Choice choice) {
@@ -315,12 +329,24 @@ public final class KeptPlans {
     if (!mayRun) {
       return input;
     }
-    if (!rows.open()) {
+    KeeperCalls calls = query.shared().keepers();
+    KeptRows.Asked groups = choice.groups;
+    boolean isOfAllKeys =
+        groups.wanted().leadingValues() == 0 && rollsUp(choice.aggregate, choice.match);
+    long knownRows = isOfAllKeys ? calls.storedRows(groups.view(), groups.wanted()) : 0;
+    if (isScanCheaper(choice, knownRows)) {
+      rows.passOver();
+      return null;
+    } else if (!rows.open()) {
       if (rows.isBeingMade()) {
         choice.aggregate.beingMade.add(choice.groups.view());
       }
       return null;
-    } else if (isScanCheaper(choice, rows.storedRows())) {
+    }
+    if (isOfAllKeys && rows.storedRows() > MANY_STORED_ROWS && knownRows == 0) {
+      calls.noteStoredRows(groups.view(), groups.wanted(), rows.storedRows());
+    }
+    if (knownRows == 0 && isScanCheaper(choice, rows.storedRows())) {
       rows.passOver();
       return null;
     }
@@ -336,6 +362,6 @@ public final class KeptPlans {
   private boolean isScanCheaper(Choice choice, long storedRows) {
     return storedRows > MANY_STORED_ROWS
         && rollsUp(choice.aggregate, choice.match)
-        && query.plan(0, choice.aggregate.scan).rows() < ROWS_SCANNED_PER_STORED_ROW * storedRows;
+        && choice.aggregate.cost.isBelow(ROWS_SCANNED_PER_STORED_ROW * storedRows);
   }
 }

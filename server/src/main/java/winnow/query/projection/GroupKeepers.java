@@ -84,11 +84,21 @@ public final class GroupKeepers {
                     0,
                     Objects.requireNonNull(failures.get(view.id())).code(),
                     0,
-                    0));
+                    0,
+                    state.releases().level() >= WantedGroups.LEVEL ? Long.MAX_VALUE : 0));
   }
 
   /** Those of a view's first slice, even if the view cannot be planned. */
   public static List<Integer> of(LedgerState state, View view) {
+    return deal(state, view).present().getFirst();
+  }
+
+  /** Likewise, with a node for each slice that it keeps. */
+  public static Stream<Integer> ofAllSlices(LedgerState state, View view) {
+    return deal(state, view).present().stream().flatMap(List::stream);
+  }
+
+  private static SliceDeal deal(LedgerState state, View view) {
     long table =
         view.sources().stream()
             .map(state.catalog()::table)
@@ -96,6 +106,6 @@ public final class GroupKeepers {
             .mapToLong(source -> source.id())
             .findFirst()
             .orElse(view.id());
-    return of(state.cluster(), table, 0, state.viewSlices().getOrDefault(view.id(), 1));
+    return deal(state.cluster(), table, state.viewSlices().getOrDefault(view.id(), 1));
   }
 }

@@ -37,8 +37,6 @@ final class GroupKeeping {
   /** Runs are still merged after the last rows have come. */
   private static final long IDLE_COPY_MILLIS = 15_000;
 
-  private static final long LONGEST_WAIT_MILLIS = 10_000;
-
   /** A node neither stands in for a keeper nor gives up its groups for a change that lasts less. */
   private static final long SETTLING_MILLIS = 30_000;
 
@@ -78,6 +76,7 @@ final class GroupKeeping {
   private final Map<String, Long> changedMillis = new HashMap<>();
 
   private @Nullable Basis basis;
+  private boolean hadRoomOnDisk = true;
 
   /** The names that an earlier process left files of. */
   private Set<String> found;
@@ -111,9 +110,10 @@ final class GroupKeeping {
       replace();
       settle();
       keeper.folder().replaced().forgetOld(keeper.nowMillis());
+      watchRoom();
       unread.note(kept.values(), keeper.ledger().state().watermark(), keeper.nowMillis());
       for (KeptSlice slice : List.copyOf(kept.values())) {
-        slice.release(keeper.nowMillis() - LONGEST_WAIT_MILLIS);
+        slice.release(keeper.nowMillis() - KeptSlice.LONGEST_WAIT_MILLIS);
         steps.merge(slice);
         tend(slice);
       }
@@ -121,6 +121,15 @@ final class GroupKeeping {
     } catch (RuntimeException failure) {
       LOG.warn("Projections cannot be kept up to date", failure);
     }
+  }
+
+  private void watchRoom() {
+    keeper.folder().noteRuns(kept.values().stream().mapToLong(slice -> slice.stack.size()).sum());
+    boolean hasRoom = keeper.folder().hasRoomOnDisk();
+    if (hasRoom && !hadRoomOnDisk) {
+      kept.values().forEach(KeptSlice::endRests);
+    }
+    hadRoomOnDisk = hasRoom;
   }
 
   /**

@@ -240,6 +240,7 @@ public final class GroupMessages {
    * @param watermark 0 until the view is made
    * @param error the SQLSTATE of the last step, if that failed. Its message could show a row.
    * @param cpuMicros what this process has spent on its runs, apart from reading them
+   * @param failingMillis for how long its steps or its merges have all failed
    */
   public record ViewCopy(
       long view,
@@ -249,5 +250,6 @@ public final class GroupMessages {
       long bytes,
       String error,
       int slice,
-      long cpuMicros) {}
+      long cpuMicros,
+      long failingMillis) {}
 }

@@ -50,6 +50,7 @@ public final class GroupRun extends AbstractReferenceCounted {
   private final Object identity = new Object();
   private final LongAdder burden = new LongAdder();
   private volatile boolean damaged;
+  private volatile Runnable afterClosing = () -> {};
 
   /** A run in memory. */
   GroupRun(Span span, RunIndex index, List<Batch> blocks, MemoryPool.Claim memory) {
@@ -117,6 +118,15 @@ public final class GroupRun extends AbstractReferenceCounted {
   /** Null if it is in memory. */
   @Nullable RunFile file() {
     return file;
+  }
+
+  /** Says what becomes of its file once the last user has released it. */
+  void afterClosing(Runnable action) {
+    afterClosing = action;
+  }
+
+  long heldBytes() {
+    return memory.heldBytes();
   }
 
   /** Stands for it in a key, and keeps none of it in memory. */
@@ -359,6 +369,7 @@ public final class GroupRun extends AbstractReferenceCounted {
     memory.close();
     if (file != null) {
       file.file().close();
+      afterClosing.run();
     }
   }
 }

@@ -86,7 +86,7 @@ public final class GroupServer {
                 loop,
                 reads,
                 workspace,
-                new KeeperWork(host, workspace),
+                new KeeperWork(host, workspace, loop),
                 folder,
                 host.settings().getInt(Setting.PROJECTION_RUN_ROWS)),
             projections);
@@ -193,6 +193,9 @@ public final class GroupServer {
       throw refusal("these groups are too far from that watermark");
     }
     steps.noteRead(slice, watermark);
+    if (slice.isOverdue(state)) {
+      throw new WinnowException(GroupMessages.BEING_MADE, "these groups are catching up slowly");
+    }
     CompletableFuture<Boolean> reached = slice.await(watermark, read.stop);
     steps.advance(false);
     return reached.thenCompose(_ -> pinAsItIs(slice, read));

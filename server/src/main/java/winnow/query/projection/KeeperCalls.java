@@ -2,6 +2,7 @@ package winnow.query.projection;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,7 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Hedge;
 import winnow.base.host.Host;
@@ -46,6 +49,10 @@ public final class KeeperCalls {
   /** A query that holds no more than this needs no turn. */
   private static final int MOST_ROOM_BYTES = 480 << 10;
 
+  private static final Duration SIZES_HOLD = Duration.ofMinutes(1);
+
+  private record Days(long projection, int first, int last) {}
+
   final Host host;
   final Loop loop;
 
@@ -71,10 +78,18 @@ public final class KeeperCalls {
   /** By table, when one of its projections last began to answer. */
   private final Cache<Long, Long> newsMillis = newCache();
 
+  /** How many stored rows such reads lately had to go through. */
+  private final Cache<Days, Long> storedRows;
+
+  /** By the shape of an aggregate, what one segment lately cost its scan. */
+  private final Cache<Long, Long> segmentCosts;
+
   public KeeperCalls(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
     loop = host.lightLoop("keepers");
+    storedRows = newSizes(host);
+    segmentCosts = newSizes(host);
     firstPages = new MemoryPool(HeapShare.READ_PAGES.of(host) / 2);
     lastRead = new AtomicLong(host.random().nextLong() >>> 2);
     host.network()
@@ -90,6 +105,37 @@ public final class KeeperCalls {
 
   long nextRead() {
     return lastRead.incrementAndGet();
+  }
+
+  private static <K> Cache<K, Long> newSizes(Host host) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .ticker(() -> TimeUnit.MILLISECONDS.toNanos(host.nowMillis()))
+        .expireAfterWrite(SIZES_HOLD)
+        .maximumSize(REMEMBERED)
+        .build();
+  }
+
+  /** Notes the size of a read that names no leading key. */
+  public void noteStoredRows(Projections.Entry projection, WantedGroups wanted, long rows) {
+    storedRows.put(new Days(projection.id(), wanted.firstDay(), wanted.lastDay()), rows);
+  }
+
+  /** 0 if none was lately noted. */
+  public long storedRows(Projections.Entry projection, WantedGroups wanted) {
+    Long rows =
+        storedRows.getIfPresent(new Days(projection.id(), wanted.firstDay(), wanted.lastDay()));
+    return rows == null ? 0 : rows;
+  }
+
+  /** Measures it, on this thread, unless that was lately done. */
+  public long segmentCost(long shape, LongSupplier measure) {
+    Long known = segmentCosts.getIfPresent(shape);
+    if (known == null) {
+      known = measure.getAsLong();
+      segmentCosts.put(shape, known);
+    }
+    return known;
   }
 
   private static <V> Cache<Long, V> newCache() {

@@ -154,6 +154,7 @@ final class KeeperSteps {
     long end = slice.nextStart();
     ExpiryBound floor = state.catalog().floorOf(slice.table());
     return slice.error() == null
+        && slice.clog() == null
         && keeper.nowMillis() >= slice.apartUntilMillis
         && slice.planAt(state) != null
         && slice.startsRight(state, state.watermark())
@@ -297,6 +298,10 @@ final class KeeperSteps {
     if (slice.stack.isDropped() || !slice.isBehind(state)) {
       return CompletableFuture.completedFuture(true);
     }
+    SqlState clog = slice.clog();
+    if (clog != null) {
+      throw new WinnowException(clog, "its runs cannot be merged");
+    }
     long end = slice.stack.end();
     // At a higher priority it would leave all other queries a ninth of the holders' time.
     LongStep step =
@@ -395,13 +400,18 @@ final class KeeperSteps {
 
   /** Starts the merges that are due. */
   void merge(KeptSlice slice) {
+    boolean onlyFew = slice.areMergesResting();
     RunStack.Merge due =
-        slice.isResting() || slice.mirrors
+        slice.mirrors
             ? null
-            : slice.stack.beginMerge(keeper.nowMillis(), state().watermark());
+            : slice.stack.beginMerge(keeper.nowMillis(), state().watermark(), onlyFew);
     if (due == null) {
+      if (!onlyFew && slice.merging == 0) {
+        slice.noteMerged();
+      }
       return;
     }
+    slice.merging++;
     boolean isSmall = due.groups() <= SMALL_MERGE_GROUPS;
     var _ =
         keeper
@@ -420,11 +430,12 @@ final class KeeperSteps {
             .whenCompleteAsync(
                 (_, failure) -> {
                   due.close();
-                  if (failure != null) {
-                    slice.noteFailure(failure);
-                    slice.release();
+                  slice.merging--;
+                  if (failure == null) {
+                    merge(slice);
+                  } else if (!onlyFew) {
+                    slice.noteMergeFailure(failure);
                   }
-                  merge(slice);
                 },
                 keeper.loop());
   }

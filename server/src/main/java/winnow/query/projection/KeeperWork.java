@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import winnow.base.host.Host;
+import winnow.base.host.Loop;
 import winnow.base.row.Batch;
 import winnow.base.row.Effort;
 import winnow.query.exec.Execution;
@@ -60,11 +61,29 @@ final class KeeperWork {
 
   private static final int LEAST_THREADS = 2;
 
+  /** A run in the making has a sorter and pages, and a copy an answer. Each may take about this. */
+  private static final long BYTES_PER_TRANSFER = 4 << 20;
+
+  /** What is left to the scans that feed them, which on the smallest node is most. */
+  private static final long SCAN_BYTES = 12 << 20;
+
+  /** Bound what a keeper has under way between two pieces of work. They start it on its loop. */
+  final Places runs;
+
+  final Places copies;
+
   private final Host host;
   private final Workspace workspace;
   private final Map<Sort, Places> threads = new EnumMap<>(Sort.class);
 
-  KeeperWork(Host host, Workspace workspace) {
+  KeeperWork(Host host, Workspace workspace, Loop loop) {
+    int fitting =
+        Math.clamp(
+            (workspace.memoryBytes() - SCAN_BYTES) / BYTES_PER_TRANSFER,
+            LEAST_THREADS,
+            Short.MAX_VALUE);
+    runs = new Places(fitting, _ -> loop);
+    copies = new Places(fitting, _ -> loop);
     this.host = host;
     this.workspace = workspace;
     for (Sort sort : Sort.values()) {

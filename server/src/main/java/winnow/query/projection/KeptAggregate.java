@@ -105,9 +105,18 @@ public record KeptAggregate(
         !operands.isEmpty()
             && !compares(expr)
             && !(expr instanceof Expr.Case)
-            && !(expr instanceof Expr.Call call && call.function().equals("timezone"));
+            && !(expr instanceof Expr.Call call && needsNoZone(call));
     return (converts && (isZoned(expr) || operands.stream().anyMatch(KeptAggregate::isZoned)))
         || operands.stream().anyMatch(KeptAggregate::readsZone);
+  }
+
+  /** It names its zone, or counts from an instant in steps of a fixed length. */
+  private static boolean needsNoZone(Expr.Call call) {
+    return switch (call.function()) {
+      case "timezone", "date_bin" -> true;
+      case "date_trunc" -> call.arguments().size() == 3;
+      default -> false;
+    };
   }
 
   private static boolean isZoned(Expr expr) {

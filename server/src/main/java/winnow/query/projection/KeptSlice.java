@@ -35,8 +35,7 @@ import winnow.query.sql.rel.Failures;
  */
 final class KeptSlice {
   private static final Logger LOG = LoggerFactory.getLogger(KeptSlice.class);
-  private static final long FIRST_RETRY_MILLIS = 500;
-  private static final long LAST_RETRY_MILLIS = 300_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** No reader waits for a keeper that lacks the numbers of more runs than this for each slice. */
@@ -62,9 +61,20 @@ final class KeptSlice {
   /** Taking back a row that lies far from the others costs about as much as scanning so many. */
   private static final int ROWS_SCANNED_PER_AMENDMENT = 300;
 
+  /** While its merges fail, it takes no more runs than these. */
+  private static final int MOST_UNMERGED_RUNS = 64;
+
+  /** Readers wait for a step for as long as their scans may take, within these times. */
+  private static final long LEAST_WAIT_MILLIS = 2000;
+
+  static final long LONGEST_WAIT_MILLIS = 10_000;
+
+  private static final long ROWS_SCANNED_PER_MILLI = 10_000;
+
   private record Waiter(long watermark, long sinceMillis, CompletableFuture<Boolean> released) {}
 
   final long id;
+  final boolean isLearnt;
   final KeptLayout layout;
   final int slice;
   final int slices;
@@ -93,6 +103,9 @@ final class KeptSlice {
 
   /** Whether its last runs came from another keeper, which then merges them too. */
   boolean mirrors;
+
+  /** How many merges of it are under way. */
+  int merging;
 
   /** Whether runs that another keeper has merged are on their way. */
   boolean fetchesMerged;
@@ -137,15 +150,18 @@ final class KeptSlice {
 
   private long takenCpuMicros;
   private long readMillis = NEVER;
-  private @Nullable SqlState error;
-  private long retryMillis;
-  private long failedMillis = NEVER;
+  private final Failing steps = new Failing();
+  private final Failing merges = new Failing();
+
+  /** The first reader's wait for a watermark that it has yet to reach, even if that has left. */
+  private @Nullable Waiter longestWait;
 
   KeptSlice(Keeper keeper, Projections.Entry projection, int slice, String name) {
     this.keeper = keeper;
     this.slice = slice;
     this.name = name;
     id = projection.id();
+    isLearnt = projection.isLearnt();
     layout = projection.layout();
     slices = projection.slices();
     stack =
@@ -236,12 +252,24 @@ final class KeptSlice {
   CompletableFuture<Boolean> await(long watermark, StopSignal stop) {
     Waiter waiter = new Waiter(watermark, keeper.nowMillis(), new CompletableFuture<>());
     waiters.add(waiter);
+    longestWait = longestWait == null ? waiter : longestWait;
     return stop.during(
         waiter.released,
         () -> {
           waiters.remove(waiter);
           waiter.released.completeExceptionally(Effort.canceled());
         });
+  }
+
+  /** Whether it has kept a reader waiting for so long that the next does better to scan. */
+  boolean isOverdue(LedgerState state) {
+    if (longestWait == null || keeper.nowMillis() - longestWait.sinceMillis < LEAST_WAIT_MILLIS) {
+      return false;
+    }
+    long rowsOfNode =
+        state.extents().sumsOf(table()).rows() / GroupKeepers.machines(state.cluster());
+    return keeper.nowMillis() - longestWait.sinceMillis
+        >= Math.min(LONGEST_WAIT_MILLIS, rowsOfNode / ROWS_SCANNED_PER_MILLI);
   }
 
   /** The watermarks that readers wait for, and that no shared step under way reaches. */
@@ -256,7 +284,10 @@ final class KeptSlice {
 
   /** Lets go of the readers that it can answer, or that have waited since this time. */
   void release(long sinceMillis) {
-    boolean isHopeless = error != null || !isMade();
+    boolean isHopeless = error() != null || !isMade();
+    if (longestWait != null && (isHopeless || longestWait.watermark <= stack.end())) {
+      longestWait = null;
+    }
     LedgerState state = keeper.ledger().state();
     boolean startsRight = !waiters.isEmpty() && startsRight(state, state.watermark());
     List<Waiter> done = new ArrayList<>();
@@ -273,9 +304,9 @@ final class KeptSlice {
     release(NEVER);
   }
 
-  /** The state with which its last work failed, or null. */
+  /** The state with which its last step failed, or null. */
   @Nullable SqlState error() {
-    return error;
+    return steps.error();
   }
 
   /** Whether a row's values caused it, so that any node would meet it alike. */
@@ -288,25 +319,53 @@ final class KeptSlice {
   }
 
   void noteFailure(Throwable failure) {
+    note(steps, failure);
+  }
+
+  private void note(Failing work, Throwable failure) {
     WinnowException cause = WinnowException.of(failure);
-    if (!cause.state().equals(error) && !stack.isDropped()) {
+    if (!cause.state().equals(work.error()) && !stack.isDropped()) {
       LOG.info("The kept groups {} stay behind: {}", name, cause.getMessage());
       if (cause.state().equals(SqlState.INTERNAL)) {
         LOG.error("Keeping {} failed", name, failure);
       }
     }
-    error = cause.state();
-    failedMillis = keeper.nowMillis();
-    retryMillis = Math.clamp(retryMillis + retryMillis / 4, FIRST_RETRY_MILLIS, LAST_RETRY_MILLIS);
+    work.note(cause.state(), keeper.nowMillis());
   }
 
   void noteSuccess() {
-    error = null;
-    retryMillis = 0;
+    steps.clear();
   }
 
   boolean isResting() {
-    return keeper.nowMillis() - failedMillis < retryMillis;
+    return steps.isResting(keeper.nowMillis());
+  }
+
+  void noteMergeFailure(Throwable failure) {
+    note(merges, failure);
+  }
+
+  /** Says that no merge is left which has failed. */
+  void noteMerged() {
+    if (clog() != null) {
+      steps.endRest();
+    }
+    merges.clear();
+  }
+
+  boolean areMergesResting() {
+    return merges.isResting(keeper.nowMillis());
+  }
+
+  /** Why it takes no more runs, which would fill the memory of all slices; or null. */
+  @Nullable SqlState clog() {
+    return merges.error() != null && stack.size() > MOST_UNMERGED_RUNS ? merges.error() : null;
+  }
+
+  /** Says that the disk has room again. */
+  void endRests() {
+    steps.endRest();
+    merges.endRest();
   }
 
   /** Binds an aggregate with its keys, for the rows of this slice. Safe from any thread. */
@@ -389,6 +448,7 @@ final class KeptSlice {
   }
 
   GroupMessages.ViewCopy describe() {
+    SqlState error = error() != null ? error() : merges.error();
     try (RunStack.Pinned all = stack.pin(Long.MAX_VALUE)) {
       return new GroupMessages.ViewCopy(
           id,
@@ -398,7 +458,8 @@ final class KeptSlice {
           all.runs().stream().mapToLong(GroupRun::sizeBytes).sum(),
           error == null ? "" : error.code(),
           slice,
-          cpuMicros.get());
+          cpuMicros.get(),
+          Math.max(steps.millis(keeper.nowMillis()), merges.millis(keeper.nowMillis())));
     }
   }
 }

@@ -130,9 +130,11 @@ final class LongStep implements RunSorter.Threads {
     return run(slice.layout.stored(), null, from, to);
   }
 
-  /** The same for one reader, of the groups that pass a condition. */
+  /**
+   * The same for one reader, of the groups that pass a condition. Gaps have places of their own.
+   */
   CompletableFuture<GroupRun> gap(long from, long to, Expr onKeys) {
-    return run(slice.layout.stored().narrowed(onKeys), null, from, to);
+    return make(slice.layout.stored().narrowed(onKeys), null, from, to);
   }
 
   /**
@@ -260,6 +262,11 @@ final class LongStep implements RunSorter.Threads {
   }
 
   private CompletableFuture<GroupRun> run(
+      KeptAggregate aggregate, @Nullable String name, long from, long to) {
+    return keeper.work().runs.run(sort, stop(), () -> make(aggregate, name, from, to));
+  }
+
+  private CompletableFuture<GroupRun> make(
       KeptAggregate aggregate, @Nullable String name, long from, long to) {
     GroupRun.Span span = span(from, to);
     RunSorter sorter = newSorter();

@@ -26,7 +26,27 @@ final class MergeChoice {
   /** So many numbers are soon read again. */
   private static final long SHORT_NUMBERS = 64 << 20;
 
+  /** So many groups are merged in no time, and in little memory. */
+  private static final int FEW_GROUPS = 2048;
+
   private MergeChoice() {}
+
+  /** The last of these neighbours, if there are several and they have few groups; else none. */
+  static List<GroupRun> few(List<GroupRun> runs, long stackNumbers) {
+    long to = runs.getLast().span().to();
+    long groups = 0;
+    int first = runs.size();
+    while (first > 0
+        && (groups += runs.get(first - 1).groups()) <= FEW_GROUPS
+        && to - runs.get(first - 1).span().from() <= mostNumbers(stackNumbers)) {
+      first--;
+    }
+    return runs.size() - first > 1 ? runs.subList(first, runs.size()) : List.of();
+  }
+
+  private static long mostNumbers(long stackNumbers) {
+    return Math.max(SHORT_NUMBERS, stackNumbers / LEAST_INTERVALS);
+  }
 
   /**
    * The longest stretch of these neighbours that is due, or none.
@@ -36,7 +56,7 @@ final class MergeChoice {
    *     rewrites
    */
   static List<GroupRun> due(List<GroupRun> runs, long stackNumbers, boolean quiet) {
-    long mostNumbers = Math.max(SHORT_NUMBERS, stackNumbers / LEAST_INTERVALS);
+    long mostNumbers = mostNumbers(stackNumbers);
     for (int first = 0; first < runs.size() - 1; first++) {
       long from = runs.get(first).span().from();
       long groups = 0;

@@ -42,12 +42,14 @@ public final class Projections {
   /**
    * A projection. Its layout is fixed for its id, until a column of its table changes.
    *
-   * @param id that of its view or its index, or the negative of a {@link LearntProjection}'s
+   * @param id that of its view or its index, or the negative of a {@link LearntProjection}'s. A
+   *     restored view's is negative too.
    * @param slices a power of two
    */
-  public record Entry(long id, KeptLayout layout, int slices) {
-    public boolean isLearnt() {
-      return id < 0;
+  public record Entry(long id, KeptLayout layout, int slices, boolean isLearnt) {
+    /** A declared one. */
+    public Entry(long id, KeptLayout layout, int slices) {
+      this(id, layout, slices, false);
     }
   }
 
@@ -170,7 +172,7 @@ public final class Projections {
       KeptLayout layout = planned.computeIfAbsent(id, _ -> plan.get());
       next.byTable
           .computeIfAbsent(layout.shown().table(), _ -> new ArrayList<>())
-          .add(new Entry(id, layout, slices));
+          .add(new Entry(id, layout, slices, next.learnt.containsKey(-id)));
     } catch (RuntimeException failure) {
       next.failures.put(id, faultOf(id, WinnowException.of(failure)));
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplacedRuns {
   static final long KEPT_MILLIS = 10_000;
 
-  /** Each is open. */
+  /** They take room on disk that no stack accounts for. */
   private static final int MOST_FILES = 256;
 
   private record Start(RunStack stack, long from) {}

@@ -3,11 +3,13 @@ package winnow.query.projection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batches;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.overlay.Routes;
 import winnow.query.exec.vector.Streams;
 import winnow.query.schedule.Priority;
 
@@ -57,7 +59,21 @@ final class RunCopy {
         .handleAsync((isSound, failure) -> failure == null && isSound, keeper.loop());
   }
 
+  /** Each answer has a place until it is stored. */
   private CompletableFuture<Boolean> ask() {
+    return keeper
+        .work()
+        .copies
+        .run(giver, slice.dropped, this::askNow)
+        .thenCompose(
+            isSound -> isSound.map(CompletableFuture::completedFuture).orElseGet(this::ask));
+  }
+
+  /** Whether the giver is sound, or nothing if it has more to give. */
+  private CompletableFuture<Optional<Boolean>> askNow() {
+    if (!Routes.seemsUp(keeper.ledger().state().cluster(), keeper.host().network(), giver)) {
+      return CompletableFuture.completedFuture(Optional.of(false));
+    }
     List<GroupMessages.Had> had;
     try (RunStack.Pinned all = slice.stack.pin(Long.MAX_VALUE)) {
       had =
@@ -82,7 +98,7 @@ final class RunCopy {
                     .ledger()
                     .await(state -> state.index() >= copied.ledgerIndex(), CALL_MILLIS)
                     .thenCompose(_ -> store(copied.pieces()))
-                    .thenComposeAsync(runs -> adopt(runs, end, copied), keeper.loop()));
+                    .thenApplyAsync(runs -> adopt(runs, end, copied), keeper.loop()));
   }
 
   private CompletableFuture<List<GroupRun>> store(List<GroupMessages.Piece> pieces) {
@@ -149,12 +165,11 @@ final class RunCopy {
   }
 
   /** What it has meanwhile computed for its own readers comes first. */
-  private CompletableFuture<Boolean> adopt(
-      List<GroupRun> runs, long end, GroupMessages.Copied copied) {
+  private Optional<Boolean> adopt(List<GroupRun> runs, long end, GroupMessages.Copied copied) {
     if (slice.stack.isDropped()
         || (only == null && (slice.isAdvancing() || slice.stack.end() != end))) {
       runs.forEach(keeper.folder()::delete);
-      return CompletableFuture.completedFuture(true);
+      return Optional.of(true);
     } else if (only != null) {
       runs.forEach(run -> slice.stack.replaceParts(run, keeper.nowMillis()));
     } else if (!runs.isEmpty() || !copied.merged().isEmpty()) {
@@ -164,7 +179,7 @@ final class RunCopy {
       slice.release();
       fetchMerged(copied.merged());
     }
-    return copied.isCutShort() ? ask() : CompletableFuture.completedFuture(copied.isSound());
+    return copied.isCutShort() ? Optional.empty() : Optional.of(copied.isSound());
   }
 
   private void fetchMerged(List<GroupRun.Span> spans) {

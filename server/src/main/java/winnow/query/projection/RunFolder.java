@@ -29,7 +29,8 @@ import winnow.query.exec.vector.Streams;
 /**
  * Where a node's runs lie. All can be computed again, so only those that would take a while are
  * durable: synced files named {@code AGGREGATE-FROM-TO-SERIAL}. The others stay in memory while
- * there is room, and else in files that lose their names at once. Safe from any thread.
+ * there is room, and else in drafts. A file keeps some name until its last user is done, so that it
+ * needs no descriptor meanwhile. Safe from any thread.
  */
 public final class RunFolder {
   private static final Logger LOG = LoggerFactory.getLogger(RunFolder.class);
@@ -43,17 +44,25 @@ public final class RunFolder {
   /** This part of the memory is set aside for the {@link TopSearch}. */
   private static final int TOPS_PART = 4;
 
+  /** The least that a run takes of the memory, and the part of it that many small ones may take. */
+  private static final int LEAST_RUN_BYTES = 1024;
+
+  private static final int SMALL_RUNS_PART = 4;
+
   private final Disk disk;
+  private final DiskRoom room;
   private final MemoryPool memory;
   private final DiskClaim claim;
   private final AtomicLong serials;
   private final TopSearch tops;
   private final long topsBytes;
   private final ReplacedRuns replaced = new ReplacedRuns();
+  private volatile boolean isCrowded;
 
   /** The memory is first for the runs' indexes, and then for their rows. */
   public RunFolder(Disk disk, MemoryPool memory, DiskRoom room) {
     this.disk = disk;
+    this.room = room;
     this.memory = memory;
     claim =
         room.claim(
@@ -103,48 +112,82 @@ public final class RunFolder {
     return replaced;
   }
 
+  /** Says how many runs its stacks have. */
+  void noteRuns(long count) {
+    isCrowded = count * LEAST_RUN_BYTES > memory.capacityBytes() / SMALL_RUNS_PART;
+  }
+
+  /** Whether the mere number of runs threatens to fill the memory. */
+  boolean isCrowded() {
+    return isCrowded;
+  }
+
+  /** As last measured. */
+  boolean hasRoomOnDisk() {
+    return room.allows(DiskRoom.Use.QUERIES);
+  }
+
   /** Its users can still read it. */
   void delete(GroupRun run) {
     try {
       if (run.isDurable()) {
-        disk.delete(Objects.requireNonNull(run.file()).path());
+        String path = Objects.requireNonNull(run.file()).path();
+        String draft = draftPath(serials.incrementAndGet());
+        if (run.refCnt() > 1 && tryRename(path, draft)) {
+          deleteAfter(run, draft);
+        } else {
+          disk.delete(path);
+        }
       }
     } finally {
       run.release();
     }
   }
 
-  /** Stores rows that are in order. A run without a name does not outlive its users. */
-  public GroupRun write(@Nullable String name, GroupRun.Span span, Batches rows) {
-    return name != null && (span.from() == 0 || span.to() - span.from() >= DURABLE_NUMBERS)
-        ? writeFile(name, span, GroupRun.blocksOf(rows))
-        : hold(span, rows);
+  private static String draftPath(long serial) {
+    return FOLDER + "/" + DRAFT + "-" + serial;
   }
 
-  /**
-   * The same in a file, so that it takes no memory from the runs that are read. A sort may have
-   * hundreds. So the file keeps its name until it is {@link #discard discarded}, and needs no
-   * descriptor meanwhile.
-   */
-  GroupRun spill(GroupRun.Span span, Batches rows) {
-    try (Batches blocks = GroupRun.blocksOf(rows);
-        Draft draft = new Draft(null, span)) {
-      Streams.drain(blocks, draft.blocks::add);
-      return draft.finish(true);
+  private boolean tryRename(String from, String to) {
+    try {
+      disk.rename(from, to);
+      return true;
+    } catch (UncheckedIOException _) {
+      return false;
     }
   }
 
-  /** Ends what {@link #spill} gave. */
-  void discard(GroupRun spilled) {
-    spilled.release();
+  /** The run is given only the path, since a draft's writer has a large buffer. */
+  private void deleteAfter(GroupRun run, String path) {
+    run.afterClosing(() -> deleteDraft(path));
+  }
+
+  private void deleteDraft(String path) {
     try {
-      disk.delete(Objects.requireNonNull(spilled.file()).path());
+      disk.delete(path);
     } catch (UncheckedIOException failure) {
       LOG.warn("A draft of groups stays until the next start: {}", failure.getMessage());
     }
   }
 
-  private GroupRun hold(GroupRun.Span span, Batches rows) {
+  /** Stores rows that are in order. A run without a name does not outlive its users. */
+  public GroupRun write(@Nullable String name, GroupRun.Span span, Batches rows) {
+    return write(name, span, rows, List.of());
+  }
+
+  /** The same, of rows that are to take the place of some runs, and so of their memory. */
+  GroupRun write(@Nullable String name, GroupRun.Span span, Batches rows, List<GroupRun> parts) {
+    return name != null && (span.from() == 0 || span.to() - span.from() >= DURABLE_NUMBERS)
+        ? writeFile(name, span, GroupRun.blocksOf(rows), !parts.isEmpty())
+        : hold(span, rows, parts.stream().mapToLong(GroupRun::heldBytes).sum());
+  }
+
+  /** As {@link #write} in a draft, so that it takes no memory from the runs that are read. */
+  GroupRun spill(GroupRun.Span span, Batches rows) {
+    return writeFile(null, span, GroupRun.blocksOf(rows), false);
+  }
+
+  private GroupRun hold(GroupRun.Span span, Batches rows, long replacedBytes) {
     MemoryPool.Claim claim = memory.claim(0);
     try (Batches blocks = GroupRun.blocksOf(rows)) {
       List<Batch> held = new ArrayList<>();
@@ -153,17 +196,19 @@ public final class RunFolder {
       for (Batch block; (block = blocks.next()) != null; ) {
         held.add(block);
         bytes += block.sizeBytes();
-        if (bytes > memory.capacityBytes() / LARGEST_PART || !reserveSpare(claim, bytes)) {
-          GroupRun run =
-              writeFile(
-                  null, span, Streams.concat(2, part -> part == 0 ? Batches.of(held) : blocks));
+        if (bytes > memory.capacityBytes() / LARGEST_PART
+            || !(reserveSpare(claim, bytes)
+                || (bytes <= replacedBytes && reserve(claim, bytes, Long.MAX_VALUE, true)))) {
+          Batches all = Streams.concat(2, part -> part == 0 ? Batches.of(held) : blocks);
+          GroupRun run = writeFile(null, span, all, replacedBytes > 0);
           claim.close();
           return run;
         }
         builder.add((LongColumn) block.column(0), block.sizeBytes());
       }
       RunIndex index = builder.build();
-      return new GroupRun(span, index, held, require(claim, bytes + index.heapBytes(), false));
+      return new GroupRun(
+          span, index, held, require(claim, bytes + index.heapBytes(), replacedBytes > 0));
     } catch (RuntimeException failure) {
       claim.close();
       throw failure;
@@ -184,27 +229,27 @@ public final class RunFolder {
     return true;
   }
 
-  /**
-   * The last sixteenth is for durable runs. All others end up merged into one of those, which is
-   * how a full memory becomes free again.
-   */
-  private MemoryPool.Claim require(MemoryPool.Claim claim, long bytes, boolean durable) {
-    if (!reserve(claim, bytes, durable ? Long.MAX_VALUE : memory.capacityBytes() / 16 * 15, true)) {
+  /** The last sixteenth is for merges, which are how a full memory becomes free again. */
+  private MemoryPool.Claim require(MemoryPool.Claim claim, long bytes, boolean isMerged) {
+    if (!reserve(
+        claim, bytes, isMerged ? Long.MAX_VALUE : memory.capacityBytes() / 16 * 15, true)) {
       throw new WinnowException(
           SqlState.OUT_OF_MEMORY, "this node has no memory left for the index of kept groups");
     }
     return claim;
   }
 
-  private GroupRun indexed(RunFile file, boolean durable) {
-    return new GroupRun(file, durable, require(memory.claim(0), file.index().heapBytes(), durable));
+  private GroupRun indexed(RunFile file, boolean durable, boolean isMerged) {
+    return new GroupRun(
+        file, durable, require(memory.claim(0), file.index().heapBytes(), isMerged));
   }
 
-  private GroupRun writeFile(@Nullable String name, GroupRun.Span span, Batches blocks) {
+  private GroupRun writeFile(
+      @Nullable String name, GroupRun.Span span, Batches blocks, boolean isMerged) {
     try (blocks;
         Draft draft = new Draft(name, span)) {
       Streams.drain(blocks, draft.blocks::add);
-      return draft.finish();
+      return draft.finish(isMerged);
     }
   }
 
@@ -224,7 +269,7 @@ public final class RunFolder {
       this.span = span;
       long serial = serials.incrementAndGet();
       durable = name != null;
-      draftPath = FOLDER + "/" + DRAFT + "-" + serial;
+      draftPath = draftPath(serial);
       path =
           durable
               ? FOLDER + "/" + name + "-" + span.from() + "-" + span.to() + "-" + serial
@@ -237,15 +282,15 @@ public final class RunFolder {
       return finish(false);
     }
 
-    private GroupRun finish(boolean keepsName) {
-      GroupRun made = indexed(blocks.finish(path, span), durable);
+    GroupRun finish(boolean isMerged) {
+      GroupRun made = indexed(blocks.finish(path, span), durable, isMerged);
       run = made;
       if (durable) {
         file.sync();
         disk.rename(draftPath, path);
         disk.syncFolder(FOLDER);
-      } else if (!keepsName) {
-        disk.delete(draftPath);
+      } else {
+        deleteAfter(made, draftPath);
       }
       isEnded = true;
       return made;
@@ -275,7 +320,7 @@ public final class RunFolder {
     for (String path : pathsOf(name)) {
       DiskFile file = disk.open(path);
       try {
-        found.add(indexed(RunFile.open(path, file, memory.capacityBytes()), true));
+        found.add(indexed(RunFile.open(path, file, memory.capacityBytes()), true, false));
       } catch (WinnowException | UncheckedIOException unusable) {
         LOG.warn("The groups in {} will be computed again: {}", path, unusable.getMessage());
         file.close();

@@ -122,7 +122,7 @@ final class RunSorter implements AutoCloseable {
       List<GroupRun> parts = runsOf(last);
       last.clear();
       drafts.add(merged);
-      parts.forEach(folder::discard);
+      parts.forEach(GroupRun::release);
     }
   }
 
@@ -158,6 +158,6 @@ final class RunSorter implements AutoCloseable {
   @Override
   public void close() {
     scratch.close();
-    runsOf(drafts).forEach(folder::discard);
+    runsOf(drafts).forEach(GroupRun::release);
   }
 }

@@ -69,6 +69,10 @@ public final class RunStack {
     return end();
   }
 
+  synchronized int size() {
+    return runs.size();
+  }
+
   public synchronized boolean isDropped() {
     return dropped;
   }
@@ -184,7 +188,16 @@ public final class RunStack {
    *
    * @param watermark how far it is to grow. Judging by that spares a new stack several rewrites.
    */
-  public synchronized @Nullable Merge beginMerge(long nowMillis, long watermark) {
+  public @Nullable Merge beginMerge(long nowMillis, long watermark) {
+    return beginMerge(nowMillis, watermark, false);
+  }
+
+  /**
+   * @param onlyFew whether larger merges have failed. Small ones still keep the runs few.
+   */
+  synchronized @Nullable Merge beginMerge(long nowMillis, long watermark, boolean onlyFew) {
+    boolean hasDisk = !onlyFew && folder.hasRoomOnDisk();
+    long numbers = Math.max(end(), watermark) - start();
     knownMillis = nowMillis;
     folder.replaced().forgetOld(nowMillis);
     // Durable runs merge only with each other, or each small step would end in a sync.
@@ -199,12 +212,16 @@ public final class RunStack {
         first--;
       }
       List<GroupRun> alike = runs.subList(first, end);
-      if (!last.isDurable() && mustBeDurable(first, end)) {
+      if (last.isDurable() && !hasDisk) {
+        continue;
+      } else if (!last.isDurable() && hasDisk && mustBeDurable(first, end)) {
         return new Merge(alike, true);
       }
-      List<GroupRun> due =
-          MergeChoice.due(
-              alike, Math.max(end(), watermark) - start(), nowMillis - grownMillis >= QUIET_MILLIS);
+      boolean isQuiet = folder.isCrowded() || nowMillis - grownMillis >= QUIET_MILLIS;
+      List<GroupRun> due = onlyFew ? List.of() : MergeChoice.due(alike, numbers, isQuiet);
+      if (due.isEmpty() && (folder.isCrowded() || !hasDisk)) {
+        due = MergeChoice.few(alike, numbers);
+      }
       if (!due.isEmpty()) {
         return new Merge(due, last.isDurable());
       }
@@ -243,14 +260,18 @@ public final class RunStack {
 
     /** Puts one run in the place of its parts, unless one of them has left the stack meanwhile. */
     public void run(GroupMerge merge) {
-      GroupRun whole = durable ? file(merge) : folder.write(name, span(), merge.readAll(parts));
+      GroupRun whole =
+          durable
+              ? file(merge)
+              : folder.write(
+                  folder.hasRoomOnDisk() ? name : null, span(), merge.readAll(parts), parts);
       (replace(whole) ? parts : List.of(whole)).forEach(folder::delete);
     }
 
     private GroupRun file(GroupMerge merge) {
       try (RunFolder.Draft draft = folder.new Draft(name, span())) {
         merge.writeAll(parts, draft.blocks);
-        return draft.finish();
+        return draft.finish(true);
       }
     }
 

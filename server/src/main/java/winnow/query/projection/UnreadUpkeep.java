@@ -62,6 +62,6 @@ final class UnreadUpkeep {
   }
 
   private static boolean isLimited(KeptSlice slice) {
-    return slice.id < 0 && slice.isMade() && !slice.isWanted();
+    return slice.isLearnt && slice.isMade() && !slice.isWanted();
   }
 }

@@ -31,7 +31,7 @@ import winnow.rows.segment.Totals;
  * That serves counts, sums and averages of stored columns, if the keys and the filter together read
  * at most one column, apart from ranges that leave out only a few stray rows. Safe from any thread.
  */
-final class Totaling {
+public final class Totaling {
   private static final int ROWS = 1;
   private static final int ROWS_PER_OMITTED = 32;
 
@@ -78,6 +78,11 @@ final class Totaling {
                 });
     this.keys = Expr.map(keys, ofValue);
     this.residual = ofValue.apply(pushdown.residual());
+  }
+
+  /** Whether a segment that has totals for the fragment's column would be spared its scan. */
+  public static boolean mayServe(Fragment fragment, Execution execution) {
+    return of(fragment, Pushdown.of(fragment.scan()), execution) != null;
   }
 
   /** Null if no totals could serve the fragment. */

@@ -46,7 +46,10 @@ final class ModelledStack implements AutoCloseable {
   final Execution execution;
   final GroupMerge merge;
 
+  private long freeBytes = Long.MAX_VALUE;
+
   private final Machine host;
+  private final DiskRoom room = new DiskRoom(() -> this.freeBytes, 1 << 20);
 
   ModelledStack(Path dir, Plan.Mode mode, long memoryBytes) {
     List<Expr> columns = Expr.refs(TYPES);
@@ -63,9 +66,14 @@ final class ModelledStack implements AutoCloseable {
     host = new Machine(disk, null, Settings.DEFAULTS, new SimpleMeterRegistry(), _ -> {});
     execution = new Workspace(host).open(Bindings.NONE);
     memory = new MemoryPool(memoryBytes);
-    folder = new RunFolder(disk, memory, DiskRoom.unlimited());
+    folder = new RunFolder(disk, memory, room);
     stack = new RunStack(folder, NAME, folder.recover(NAME, _ -> true));
     merge = new GroupMerge(layout, execution);
+  }
+
+  void setDiskFull(boolean isFull) {
+    freeBytes = isFull ? 0 : Long.MAX_VALUE;
+    room.measure();
   }
 
   /** The stored keys and states of some trades, as an ordinary query computes them. */

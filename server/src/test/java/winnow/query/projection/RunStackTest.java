@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -218,6 +220,68 @@ class RunStackTest {
               kept.merge.sort(Streams.concat(parts.size(), part -> kept.groups(parts.get(part)))));
       assertHolds(kept, List.of(run), trades);
       run.release();
+    }
+  }
+
+  @Test
+  void runsStayFewWhileTheDiskHasNoRoom() {
+    try (ModelledStack kept = open(256 << 10)) {
+      kept.stack.add(kept.run(0, 1, more(100), List.of()), 0);
+      kept.setDiskFull(true);
+      for (long step = 1; step < 1000; step++) {
+        kept.stack.add(kept.run(step, step + 1, more(step == 1 ? 1 : 0), List.of()), 1000 * step);
+        kept.mergeDue(1000 * step);
+      }
+      assertThat(spans(kept)).containsExactly("0-1", "1-1000");
+      kept.setDiskFull(false);
+      kept.mergeDue(1_000_000);
+      try (RunStack.Pinned all = kept.stack.pin(1000)) {
+        assertThat(all.runs()).allMatch(GroupRun::isDurable);
+        assertHolds(kept, all.runs(), trades);
+      }
+    }
+  }
+
+  @Test
+  void mergesFreeAMemoryThatRunsHaveFilled() {
+    try (ModelledStack kept = open(256 << 10)) {
+      kept.stack.add(kept.run(0, 1, more(100), List.of()), 0);
+      assertThatThrownBy(
+              () -> {
+                for (long step = 1; step < 1000; step++) {
+                  kept.stack.add(kept.run(step, step + 1, List.of(), List.of()), 0);
+                }
+              })
+          .hasMessageContaining("no memory left");
+      kept.mergeDue(0);
+      long end = kept.stack.end();
+      kept.stack.add(kept.run(end, end + 1, more(10), List.of()), 0);
+      try (RunStack.Pinned all = kept.stack.pin(end + 1)) {
+        assertThat(all.runs()).hasSize(3);
+        assertHolds(kept, all.runs(), trades);
+      }
+    }
+  }
+
+  /** A file without a name could not give its descriptor back. */
+  @Test
+  void aFileHasANameForAsLongAsItIsUsed() throws IOException {
+    try (ModelledStack kept = open(256 << 10)) {
+      kept.stack.add(kept.run(0, 1, more(100), List.of()), 0);
+      kept.stack.add(kept.run(1, 2, more(20_000), List.of()), 0);
+      try (RunStack.Pinned all = kept.stack.pin(2)) {
+        kept.stack.drop();
+        assertThat(kept.folder.names()).isEmpty();
+        assertThat(files()).isEqualTo(2);
+        assertHolds(kept, all.runs(), trades);
+      }
+      assertThat(files()).isZero();
+    }
+  }
+
+  private long files() throws IOException {
+    try (Stream<Path> files = Files.list(dir.resolve("groups"))) {
+      return files.count();
     }
   }
 

@@ -98,7 +98,7 @@ class ReviewTest {
   }
 
   private void report(long id, long reached, long bytes, long cpuMicros) {
-    ViewCopy copy = new ViewCopy(-id, leader.id(), reached, bytes / 18, bytes, "", 0, cpuMicros);
+    ViewCopy copy = new ViewCopy(-id, leader.id(), reached, bytes / 18, bytes, "", 0, cpuMicros, 0);
     review.noteCopies(Map.of(-id, List.of(copy)), now);
   }
 

@@ -1,0 +1,13 @@
+# Two dozen views that caught up at once filled a small heap
+
+**Found by** a tester (a model), on `256m`.
+
+**How it showed.** The log said that the heap was full, and the collector took up to three quarters of the time.
+
+**Cause.** A keeper made dozens of runs at once, whatever its heap. A heap dump showed where the memory went: each run's scan had several workers on the holder, each with a table of groups and the buffers of a spill.
+
+**Fix.** A keeper makes one run at a time for each 4 MB of the queries' memory beyond 12 MB, and two at least. With four at a time the heap still filled. The answers of copies, which had no bound, have the same one.
+
+**Cost.** None was seen on `256m`: the views caught up in 30 s, and with four at a time in 76 s. A node of `2g` makes up to about 60 at once, which only a large cluster could pass before.
+
+**Test.** `SlowKeeperTest.itMakesNoMoreRuns…`.
