@@ -24,6 +24,9 @@ What failed on the way:
 
 - `end` and `eof` in any case refused files of random three-letter keys. They now need a capital and the first place. `sum` must stand apart, since Base64 ids have `-sum_` by chance.
 - Quotes around a key cannot mark it as a row, since some writers quote whatever has a space. Quotes around all values, or around `Total` alone, still do, so that exports load again.
+- A tester (a model) stored `"Total, all desks",,"3,240.75"`, whose quotes were all needed. One value must now need none.
+- An export looked for the words only in its first column, so one with its key elsewhere did not load again. It now asks for the table's key.
+- The same tester counted a listed word in one of 140 million random Base64 ids. A key that changes often between digits and cases now has no words. A few such ids change too seldom, so the rate is lower, and not 0.
 
 ## What is no longer caught
 
@@ -43,7 +46,7 @@ A load still misses subtotals under a key that is not one text column, if the fi
 
 A real key with a listed word, as `balance-adj-7`, is refused every time until its sender says `all_rows`.
 
-`door/doubt` went from 1,516 lines to about 210. Most of that is a move: the comparisons are now `tools/trailer`, which no node runs. `JsonTotals`, `WatchedRows` and `SeenDecimals` are deleted.
+`door/doubt` went from 1,516 lines to about 270. Most of that is a move: the comparisons are now `tools/trailer`, which no node runs. `JsonTotals`, `WatchedRows` and `SeenDecimals` are deleted.
 A request now keeps two bits for each column, and the beginnings of two values.
 
 A million rows of five columns, three runs of each in turn on three crowded cores, with the third request to each node:

@@ -2,8 +2,8 @@
 
 **Found by** a tester (a model).
 
-**Cause.** `Deletions` looks for `op`, `before` and `after` only at the top of the row.
+**Cause.** `Deletions` looked for `op`, `before` and `after` only at the top of the row.
 
-**Fix.** Such a map is refused at once, with the spelling that works for the same messages.
+**Fix.** It looks inside `payload` if the map does.
 
-**Test.** A case of the maps in `MessageFormatsTest`.
+**Test.** The load of Debezium's changes in `FilesTest`.

@@ -6,8 +6,10 @@
 
 **Cause.** A first header is matched whatever its case, spaces and punctuation. A later one was compared almost letter by letter.
 
-**Fix.** Both go through `ColumnNames`. A load also took any header in quotes for an export's marked row. It now refuses one if the next line has needless quotes too.
-An export marks a row that has the header's letters in any order.
+**Fix.** Both go through `ColumnNames`. A load also took any header in quotes for an export's marked row. It now refuses one.
+An export marks a row that has the header's letters in any order by quotes around only one value. Such a row in an earlier release's export needs `--all-rows`.
 A line in which most values name columns, the key among them, counts too, since the second file may have renamed one.
+
+**What failed.** Telling a header from a marked row by quotes in the next line. A tester (a model) passed it with a NULL there.
 
 **Tests.** `FileReadingTest.aFileWithTwoReadingsIsRefused` and `SameReadingTest.aFileInDoubtStoresNothing`.

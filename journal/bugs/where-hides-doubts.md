@@ -6,6 +6,6 @@
 
 **Cause.** Both checks saw only the rows that were kept.
 
-**Fix.** The ends of lines are watched where the file is split (`LastValues`). `WholeFiles` weighs the points of all rows.
+**Fix.** The ends of lines are watched where the file is split (`LastValues`). `WholeFiles` weighs the points of all rows. A later tester (a model) found the same in `where` over HTTP, where left-out rows now cast doubt too.
 
-**Test.** `SameReadingTest.rowsThatAreLeftOutStillCastDoubt`.
+**Test.** `SameReadingTest.rowsThatAreLeftOutStillCastDoubt` and `rowsThatARequestLeavesOut…`.

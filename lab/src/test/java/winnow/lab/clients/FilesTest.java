@@ -220,6 +220,16 @@ class FilesTest {
     assertThat(Sql.rows(winnow, "TABLE accounts ORDER BY lsn"))
         .containsExactly("1|10|ann|5|f", "2|11|bob||f", "2|12|||f", "1|13|ann|5|t");
     assertThat(Sql.rows(winnow, "SELECT id FROM latest.accounts")).containsExactly("2");
+
+    Path enveloped =
+        write(
+            """
+            {"payload": {"op": "d", "after": null, "before": {"id": 2}, "source": {"lsn": 14}}}
+            """
+                .getBytes(UTF_8));
+    String map = " --map id=payload.after.id,lsn=payload.source.lsn,gone=$deleted";
+    assertThat(run("load accounts " + enveloped + map)).contains("1 new");
+    assertThat(Sql.rows(winnow, "SELECT id FROM latest.accounts")).isEmpty();
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -92,6 +94,11 @@ class SameReadingTest {
           id,note,amount~B1,K1,70.00~B2,K2,130.00~ENDE,2,200.00~ -> a word for totals
           id,note,amount~B1,K1,70.00~Subtotal K1,K1,70.00~B3,K2,5.00~B4,K2,6.00~ -> a word for totals
           id,note,amount~'Subtotal K1',K1,70.00~B1,K1,70.00~ -> a word for totals
+          id,note,amount~B1,a,7~'Total, all desks','a, b',~ -> a word for totals
+          id,note,amount~B1,a,7~'Closing balance','1,075.00',~ -> a word for totals
+          id,day~B1,2026-01-31~B2,2026-01-3 -> may have been cut
+          id,at~B1,2026-01-31 14:30:00.5~B2,2026-01-31 14:30 -> may have been cut
+          {'id':'B1','amount':'1.250','fee':1.5}~{'id':'B2','amount':'980'} -> thousands separator
           amount,id~70,B1~70,K1_TOTAL~5,B2~ -> a word for totals
           id,amount~'B1','4'~'B2','9'~'END','13'~ -> a trailer
           id,amount~B1,70~B2,5~Closing balance,1075~ -> a trailer
@@ -188,6 +195,9 @@ class SameReadingTest {
           id,amount,fee~B1,7.5,13.700~ -> 7.500
           id,note,amount~B1,10.1.20.5,1.250~B2,2.4.10,13.700~ -> 14.950
           amount,id~70.25,B9~131.50,B10 -> 201.750
+          id,amount~Zq3vK8mP0aXw7Ld_tOTaL,5~Totalà-17,2~ -> 7.000
+          id,amount,at~B1,2,2026-01-31 14:30:00.125~B2,5,2026-01-31 14:30:00 -> 7.000
+          {'id':'B1','amount':'1.125','fee':13.700} -> 1.125
           id,note,amount~TOTALENERGIES,Total return,5~ -> 5.000
           """)
   void anOrdinaryFileGivesTheSameRows(String text, String sum) throws Exception {
@@ -240,6 +250,46 @@ class SameReadingTest {
           """)
   void rowsThatAreLeftOutStillCastDoubt(String text, String cause) throws Exception {
     assertThat(load(newTable(COLUMNS), text, "--where=note=b")).contains(cause, Loader.NONE_STORED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"980", "'1.980,50'"})
+  void rowsThatARequestLeavesOutStillCastDoubt(String other) throws Exception {
+    String text = "{'id':'A','amount':'1.250','note':'x'}~{'id':'B','amount':'%s','note':'y'}";
+    assertThat(post(newTable(COLUMNS), text.formatted(other), "?where=note=x"))
+        .contains("thousands separator");
+  }
+
+  @Test
+  void aFileOfRandomKeysIsRefusedIfTheLastIsCut() throws Exception {
+    Random random = new Random(1);
+    StringBuilder text = new StringBuilder("amount,id");
+    for (int row = 0; row < 100; row++) {
+      text.append("~").append(row).append(".25,").append(new UUID(random.nextLong(), row));
+    }
+    String table = newTable(COLUMNS);
+    String cut = text.substring(0, text.length() - 1);
+    assertThat(load(table, cut)).contains("may have been cut");
+    assertThat(post(table, cut, "")).contains("may have been cut");
+    assertThat(post(table, text.toString(), "")).contains("100");
+  }
+
+  @Test
+  void anExportLoadsAgainThoughAKeyHasAWordForTotals() throws Exception {
+    String columns = "lots int, id text PRIMARY KEY";
+    String source = newTable(columns);
+    Sql.execute(
+        sql,
+        "INSERT INTO %s SELECT g %% 7, CASE g WHEN 9 THEN 'balance-' ELSE 'payment-' END || g FROM generate_series(1, 30) g"
+            .formatted(source));
+    Path file = folder.resolve("export.csv");
+    Commands.run(node.endpoints(), "export", source, file);
+    String text = Files.readString(file);
+    String loaded = newTable(columns);
+    String posted = newTable(columns);
+    load(loaded, text);
+    post(posted, text, "");
+    assertThat(rows(loaded)).hasSize(30).isEqualTo(rows(source)).isEqualTo(rows(posted));
   }
 
   @Test

@@ -114,26 +114,32 @@ public final class CopyWriter implements RowFormat {
 
   private void writeRow(ColumnPrinter[] values, int row, ByteSink out) {
     int start = out.size();
-    writeLine(values, row, false, out);
-    if (forFile && names.size() > 1 && mayBeMistaken(out.array(), start, out.size())) {
+    writeLine(values, row, 0, out);
+    if (!forFile || names.size() == 1) {
+      return;
+    }
+    // Between tabs, a load doubts needless quotes unless every value has them.
+    int marks = options.delimiter() == ',' ? 1 : names.size();
+    int quoted =
+        mayBeRows(out.array(), start, out.size())
+            ? names.size()
+            : mayBeHeader(out.array(), start, out.size()) ? marks : 0;
+    if (quoted > 0) {
       out.truncate(start);
-      writeLine(values, row, true, out);
+      writeLine(values, row, quoted, out);
     }
   }
 
-  /**
-   * Whether a line could be taken for the header in any order or spelling, or between tabs for
-   * several rows.
-   */
-  private boolean mayBeMistaken(byte[] bytes, int from, int to) {
-    if (Arrays.equals(bytes, from, to, headerLine, 0, headerLine.length)) {
-      return true;
-    }
-    if (allText
-        && to - from <= 2 * headerLine.length
-        && letters(bytes, from, to) == headerLetters) {
-      return true;
-    }
+  /** Whether a line could be taken for the header in any order or spelling. */
+  private boolean mayBeHeader(byte[] bytes, int from, int to) {
+    return Arrays.equals(bytes, from, to, headerLine, 0, headerLine.length)
+        || (allText
+            && to - from <= 2 * headerLine.length
+            && letters(bytes, from, to) == headerLetters);
+  }
+
+  /** Whether a line between tabs could be taken for several rows. */
+  private boolean mayBeRows(byte[] bytes, int from, int to) {
     return options.quoting() == CopyOptions.Quoting.UNSTATED
         && RowScanner.count(bytes, from, to, options.delimiter()) >= 2 * (names.size() - 1)
         && RowScanner.count(bytes, from, to, '\n') + RowScanner.count(bytes, from, to, '\r') > 1;
@@ -150,7 +156,9 @@ public final class CopyWriter implements RowFormat {
     return hash;
   }
 
-  private void writeLine(ColumnPrinter[] values, int row, boolean quoted, ByteSink out) {
+  /** Gives quotes to the first {@code needless} values that would have none. */
+  private void writeLine(ColumnPrinter[] values, int row, int needless, ByteSink out) {
+    int left = needless;
     for (int column = 0; column < forceQuote.length; column++) {
       ColumnPrinter value = values[column];
       if (value.isNull(row)) {
@@ -158,8 +166,13 @@ public final class CopyWriter implements RowFormat {
       } else {
         int start = out.size();
         value.write(row, out);
-        if (quoted || !alwaysBare[column]) {
-          protect(start, quoted || forceQuote[column] || (forFile && isDoubtful(out, start)), out);
+        int end = out.size();
+        if (!alwaysBare[column]) {
+          protect(start, forceQuote[column] || (forFile && isDoubtful(out, start)), out);
+        }
+        if (left > 0 && out.size() == end) {
+          protect(start, true, out);
+          left--;
         }
       }
       endValue(column, out);

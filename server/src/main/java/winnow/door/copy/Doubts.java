@@ -91,6 +91,18 @@ public final class Doubts {
                         || (!quotedAsText && AMOUNT.matcher(cell).matches()));
   }
 
+  /**
+   * For a line all in quotes: whether any of them were its writer's choice. Writers quote a value
+   * that has a delimiter, and some one that has a space.
+   *
+   * @param values empty for NULL
+   */
+  public static boolean hasNeedlessQuotes(List<String> values) {
+    List<String> filled = values.stream().filter(value -> !value.isEmpty()).toList();
+    String causes = ",;|\t\"\r\n" + (filled.size() > 1 ? " " : "");
+    return filled.stream().anyMatch(CharMatcher.anyOf(causes)::matchesNoneOf);
+  }
+
   /** For a header all in quotes: whether that shows a program that puts every value in quotes. */
   public static boolean someNeedNoQuotes(List<String> names, char delimiter) {
     return names.stream()

@@ -1,5 +1,7 @@
 package winnow.door.copy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
@@ -110,6 +112,19 @@ public final class PointCheck {
     }
     if (doubted == null) {
       doubted = new Doubted(line, field.name(), Bytes.quoted(text, start, end));
+    }
+  }
+
+  /**
+   * As {@link #weigh}, for a row that is left out. It can only cast doubt on those that are kept.
+   */
+  public void weighLeftOut(int column, byte[] text, int from, int to) {
+    if (!known && beside != Beside.NOTHING) {
+      String value = new String(text, from, to - from, UTF_8).strip();
+      commaLikely |= DecimalMarks.of(value) == ',';
+      if (!value.isEmpty() && DecimalMarks.plainDecimals(value) == 0) {
+        withWhole.set(column);
+      }
     }
   }
 

@@ -1,6 +1,9 @@
 package winnow.door.doubt;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
+import java.util.regex.Pattern;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -41,6 +44,12 @@ public final class TotalWords {
   private static final String APART = " \t:*#=()[]";
   private static final int LEAST_LETTERS = 3;
 
+  /** Names and codes have few of these, and x8Jk2mQ9 has many. */
+  private static final Pattern CHANGE_OF_KIND =
+      Pattern.compile("(?<=[a-z])[A-Z]|(?<=\\d)[A-Za-z]|(?<=[a-z])\\d");
+
+  private static final int RANDOM_CHANGES = 4;
+
   private TotalWords() {}
 
   /** The column that the rule looks at, or -1 unless the key is one column of text. */
@@ -61,15 +70,31 @@ public final class TotalWords {
         boolean apart =
             (start == from || APART.indexOf(key[start - 1]) >= 0)
                 && (end == to || APART.indexOf(key[end]) >= 0);
-        if (isAmong(WORDS, key, start, end)
-            || (apart && isAmong(SHORT_WORDS, key, start, end))
-            || (apart && first && key[start] <= 'Z' && isAmong(FIRST_WORDS, key, start, end))) {
+        boolean listed =
+            isAmong(WORDS, key, start, end)
+                || (apart && isAmong(SHORT_WORDS, key, start, end))
+                || (apart && first && key[start] <= 'Z' && isAmong(FIRST_WORDS, key, start, end));
+        if (listed && isMeant(text(key, from, start), text(key, start, end), text(key, end, to))) {
           return true;
         }
       }
       first &= end == start;
     }
     return false;
+  }
+
+  /** Whether it is a word, and neither part of one with accents nor of a random id. */
+  private static boolean isMeant(String before, String word, String after) {
+    if ((!before.isEmpty() && Character.isLetter(before.codePointBefore(before.length())))
+        || (!after.isEmpty() && Character.isLetter(after.codePointAt(0)))) {
+      return false;
+    }
+    String key = before + word + after;
+    return key.contains(" ") || CHANGE_OF_KIND.matcher(key).results().count() < RANDOM_CHANGES;
+  }
+
+  private static String text(byte[] bytes, int from, int to) {
+    return new String(bytes, from, to - from, UTF_8);
   }
 
   private static boolean isLetter(byte c) {

@@ -3,6 +3,7 @@ package winnow.door.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -166,13 +167,22 @@ final class CsvBody implements FileWatcher {
     boolean marked =
         quoted
             && (Doubts.namesTotals(text(row, bytes, keyCell))
-                || IntStream.range(0, Objects.requireNonNull(target).width())
-                    .allMatch(cell -> isNull.test(cell) || row.isQuoted(cell)));
+                || isQuotedByChoice(row, bytes, isNull));
     if (!marked) {
       refusal = TotalWords.refusal(line, bytes, row.start(keyCell), row.end(keyCell));
     } else if (ofQuotedTotal == null) {
       ofQuotedTotal = TotalWords.refusal(line, bytes, row.start(keyCell), row.end(keyCell));
     }
+  }
+
+  private boolean isQuotedByChoice(RowScanner row, byte[] bytes, IntPredicate isNull) {
+    int[] filled =
+        IntStream.range(0, Objects.requireNonNull(target).width())
+            .filter(isNull.negate())
+            .toArray();
+    return Arrays.stream(filled).allMatch(row::isQuoted)
+        && Doubts.hasNeedlessQuotes(
+            Arrays.stream(filled).mapToObj(cell -> text(row, bytes, cell)).toList());
   }
 
   @Override
@@ -205,8 +215,6 @@ final class CsvBody implements FileWatcher {
     if (columns.isKey(columns.width() - 1) && lastValues.isPlainlyCutKey()) {
       throw lastValues.cutKey(unendedLine, last, remedy);
     }
-    if (last.type().kind().isNumber()) {
-      lastValues.requireWholeNumber(unendedLine, last, '.', remedy);
-    }
+    lastValues.requireWhole(unendedLine, last, '.', remedy);
   }
 }

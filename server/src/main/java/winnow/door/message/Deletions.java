@@ -1,5 +1,7 @@
 package winnow.door.message;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import winnow.base.row.Table;
@@ -14,43 +16,65 @@ import winnow.base.row.Table;
  * @param fromAfter the slots whose fields lie in {@code after}
  */
 record Deletions(int width, List<Integer> fromAfter) {
-  static final String AFTER = "after";
-  static final String BEFORE = "before";
-  static final FieldPath OPERATION = new FieldPath(List.of("op"), false);
+  private static final String AFTER = "after";
+  private static final String BEFORE = "before";
+  private static final String OPERATION = "op";
+  private static final String PAYLOAD = "payload";
   static final String DELETE = "d";
 
-  /** The slot of {@link #OPERATION}. */
+  /** The slot of the field {@code op}. */
   int operation() {
     return 2 * width;
   }
 
-  static boolean isInAfter(FieldPath field) {
-    return !field.outside() && field.names().size() > 1 && field.names().getFirst().equals(AFTER);
+  /** The names on the way to a part of the change. A map may name Kafka Connect's payload. */
+  private static List<String> part(Mapping mapping, String name) {
+    boolean inPayload =
+        mapping.fields().stream()
+            .anyMatch(field -> startsWith(field.names(), List.of(PAYLOAD, AFTER)));
+    return inPayload ? List.of(PAYLOAD, name) : List.of(name);
+  }
+
+  private static boolean startsWith(List<String> names, List<String> first) {
+    return Collections.indexOfSubList(names, first) == 0;
+  }
+
+  static FieldPath operationField(Mapping mapping) {
+    return new FieldPath(part(mapping, OPERATION), false);
+  }
+
+  static boolean isInAfter(Mapping mapping, FieldPath field) {
+    List<String> after = part(mapping, AFTER);
+    return !field.outside()
+        && field.names().size() > after.size()
+        && startsWith(field.names(), after);
+  }
+
+  static FieldPath inBefore(Mapping mapping, List<String> inAfter) {
+    List<String> names = new ArrayList<>(inAfter);
+    names.set(part(mapping, AFTER).size() - 1, BEFORE);
+    return new FieldPath(names, false);
   }
 
   /**
    * Throws unless each deletion will be stored, and under another key than the row that it ends.
    */
   static void requireKept(Mapping mapping, Table table, Map<Integer, FieldPath> mapped) {
-    Mapping.require(
-        mapping.fields().stream()
-            .noneMatch(field -> field.toString().matches("payload\\.(?:after|op)(?:\\..*)?")),
-        "with $deleted, write after.id and not payload.after.id");
     FieldPath version = mapped.get(table.key().getLast());
     Mapping.require(
         table.key().size() > 1
             && version != null
-            && !isInAfter(version)
+            && !isInAfter(mapping, version)
             && !version.isComputed()
             && !version.toString().equals("$key"),
         "with $deleted, the key's last column must be a version from outside after, as in"
             + " version = source.lsn. A deletion would otherwise lose as a duplicate");
     Mapping.require(
-        mapping.where().getOrDefault(OPERATION, List.of(DELETE)).contains(DELETE)
-            && mapping.where().keySet().stream().noneMatch(Deletions::isInAfter),
+        mapping.where().getOrDefault(operationField(mapping), List.of(DELETE)).contains(DELETE)
+            && mapping.where().keySet().stream().noneMatch(field -> isInAfter(mapping, field)),
         "with $deleted, where must keep op = d, and cannot test a field of after");
     Mapping.require(
-        mapping.rest().isEmpty() || mapping.rest().getFirst().equals(AFTER),
+        mapping.rest().isEmpty() || startsWith(mapping.rest(), part(mapping, AFTER)),
         "with $deleted, * can only be after, or lie in it");
   }
 }

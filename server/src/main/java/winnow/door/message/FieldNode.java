@@ -173,7 +173,7 @@ public final class FieldNode {
     List<Integer> fromAfter = new ArrayList<>();
     for (int slot = 0; slot < width; slot++) {
       FieldPath field = mapped.get(slot);
-      if (field == null ? !mapping.rest().isEmpty() : Deletions.isInAfter(field)) {
+      if (field == null ? !mapping.rest().isEmpty() : Deletions.isInAfter(mapping, field)) {
         fromAfter.add(slot);
         if (field != null) {
           inBefore(field.names()).addSlot(width + slot);
@@ -192,15 +192,13 @@ public final class FieldNode {
       before.children.forEach(before::matchByName);
     }
     Deletions deletions = new Deletions(width, fromAfter);
-    add(Deletions.OPERATION).addSlot(deletions.operation());
+    add(Deletions.operationField(mapping)).addSlot(deletions.operation());
     keySlots = Stream.concat(keySlots.stream(), keySlots.stream().map(at -> width + at)).toList();
     return deletions;
   }
 
   private FieldNode inBefore(List<String> inAfter) {
-    List<String> names = new ArrayList<>(inAfter);
-    names.set(0, Deletions.BEFORE);
-    return add(new FieldPath(names, false));
+    return add(Deletions.inBefore(mapping, inAfter));
   }
 
   private void addSlot(int slot) {

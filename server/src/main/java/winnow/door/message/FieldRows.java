@@ -160,12 +160,14 @@ public final class FieldRows implements Batches {
       if (values.isKept()) {
         add(open);
       } else {
+        weighLeftOut();
         leftOut++;
       }
     }
     if (open.rows == 0) {
       requireDigits();
       points.requireKnown(target);
+      values.quotedNumbers().keepShown();
       return null;
     }
     // Or a long row's text would stay while its batch is stored.
@@ -181,6 +183,14 @@ public final class FieldRows implements Batches {
     }
     return open.bytes < BATCH_BYTES
         && (paid == null || paid.tryBuffers(HEAP_PER_BATCH_BYTE * BATCH_BYTES));
+  }
+
+  private void weighLeftOut() {
+    for (int slot = 0; slot < Math.min(kinds.length, values.width()); slot++) {
+      if (kinds[slot].isNumber() && values.held(slot).isFreeText()) {
+        points.weighLeftOut(slot, values.bytes(), values.from(slot), values.to(slot));
+      }
+    }
   }
 
   private void requireDigits() {

@@ -34,6 +34,10 @@ public final class QuotedNumbers {
   public record Doubted(long line, String column, String value) {}
 
   private final BitSet shown = new BitSet();
+
+  /** What the current input shows. It counts for later ones only if that is not refused. */
+  private final BitSet showing = new BitSet();
+
   private final Map<Integer, Doubted> doubted = new LinkedHashMap<>();
 
   /**
@@ -46,10 +50,9 @@ public final class QuotedNumbers {
       return;
     }
     if (!mayBeBase64(bytes, from, to)) {
-      if ((!shown.get(slot) || !onlyBase64.isEmpty()) && isNumber(text(bytes, from, to))) {
-        shown.set(slot);
+      if (!showing.get(slot) && isNumber(text(bytes, from, to))) {
+        showing.set(slot);
         doubted.remove(slot);
-        onlyBase64.remove(slot);
       }
       return;
     }
@@ -62,7 +65,7 @@ public final class QuotedNumbers {
       }
       throw refusal();
     }
-    if (!shown.get(slot)) {
+    if (!shown.get(slot) && !showing.get(slot)) {
       doubted.putIfAbsent(slot, new Doubted(line, field.name(), value));
     }
   }
@@ -86,6 +89,13 @@ public final class QuotedNumbers {
   /** For the same sender's next input, of which only what it has shown is known. */
   void forgetDoubts() {
     doubted.clear();
+    showing.clear();
+  }
+
+  /** For input that was read to its end without a doubt. */
+  void keepShown() {
+    shown.or(showing);
+    onlyBase64.keySet().removeIf(showing::get);
   }
 
   /** At the end of the input: the first value whose column has shown nothing. */

@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
@@ -21,11 +23,13 @@ import org.postgresql.copy.PGCopyInputStream;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.door.copy.Gunzip;
+import winnow.door.doubt.TotalWords;
 import winnow.tools.backup.BackupCalls;
 import winnow.tools.backup.BackupCrew;
 import winnow.tools.client.Client;
 import winnow.tools.client.DraftFile;
 import winnow.tools.client.Problems;
+import winnow.tools.client.Schema;
 import winnow.tools.client.WatchedStream;
 import winnow.tools.files.QuotedRows;
 
@@ -35,6 +39,7 @@ import winnow.tools.files.QuotedRows;
  */
 public final class Export {
   private static final int BUFFER_BYTES = 1 << 18;
+  private static final Pattern LONE_NAME = Pattern.compile("(?:\\w+\\.)?(?:(\\w+)|\"([^\"]+)\")");
 
   /** What was written. */
   public record Done(long rows, long watermark) {}
@@ -56,6 +61,7 @@ public final class Export {
           "the file's name should end in .csv, .tsv, .csv.gz, .tsv.gz, .parquet or .xlsx",
           "End it in / for a folder of Parquet files.");
     }
+    int keyColumn = name.matches(".*\\.(xlsx|parquet)") ? 0 : keyColumn(crew, source);
     try (DraftFile draft = DraftFile.replacing(file)) {
       Path path = draft.path();
       Done done =
@@ -69,11 +75,25 @@ public final class Export {
                 }
                 return name.endsWith(".parquet")
                     ? parquet(open, query, watermark, _ -> path, Long.MAX_VALUE)
-                    : text(open, query, path, name);
+                    : text(open, query, path, name, keyColumn);
               });
       draft.publish();
       return done;
     }
+  }
+
+  /** Where a load would look for words for totals: in a table's key, or else the first column. */
+  private static int keyColumn(BackupCrew crew, String source) throws SQLException, IOException {
+    Matcher lone = LONE_NAME.matcher(source.strip());
+    if (!lone.matches()) {
+      return 0;
+    }
+    String name = lone.group(1) == null ? lone.group(2) : lone.group(1).toLowerCase(Locale.ROOT);
+    return crew.ask(Schema::tables).stream()
+        .filter(table -> table.name().equals(name))
+        .mapToInt(table -> Math.max(0, TotalWords.column(table)))
+        .findAny()
+        .orElse(0);
   }
 
   /** Writes Parquet files of about this size, whose names sort as their rows do. */
@@ -154,7 +174,7 @@ public final class Export {
         open, same -> BackupCalls.answer(same, call, row -> row.getLong(1)));
   }
 
-  private static long text(Connection open, String query, Path file, String name)
+  private static long text(Connection open, String query, Path file, String name, int keyColumn)
       throws SQLException, IOException {
     char delimiter = name.endsWith(".tsv") || name.endsWith(".tsv.gz") ? '\t' : ',';
     boolean gzipped = name.endsWith(".gz");
@@ -164,7 +184,7 @@ public final class Export {
                 "COPY (%s) TO STDOUT (FORMAT csv, HEADER, QUOTING auto, DELIMITER '%s')"
                     .formatted(query, delimiter));
     try {
-      save(new PGCopyInputStream(copy), file, gzipped, delimiter);
+      save(new PGCopyInputStream(copy), file, gzipped, delimiter, keyColumn);
     } catch (IOException failure) {
       if (failure.getCause() instanceof SQLException fromServer) {
         throw fromServer;
@@ -177,13 +197,16 @@ public final class Export {
   /**
    * Searches the text as it arrives for rows that a load would take for totals. Few files have any,
    * and those are written again with the rows in quotes.
+   *
+   * @param keyColumn the one in which a load would refuse words for totals
    */
-  public static void save(InputStream export, Path file, boolean gzipped, char delimiter)
+  public static void save(
+      InputStream export, Path file, boolean gzipped, char delimiter, int keyColumn)
       throws IOException, SQLException {
     Set<Long> rows;
     try (OutputStream out = writing(file, gzipped)) {
       try {
-        rows = QuotedRows.find(copying(export, out), delimiter);
+        rows = QuotedRows.find(copying(export, out), delimiter, keyColumn);
       } catch (WinnowException tooLargeToLoad) {
         export.transferTo(out);
         return;

@@ -110,7 +110,7 @@ final class CsvRecords implements Records {
     this.otherHeaders =
         header == null || reading.allRows
             ? null
-            : new OtherHeaders(header, table, reading.leavesOut());
+            : new OtherHeaders(header, delimiter, table, reading.leavesOut());
     this.width = header != null ? names.size() : model == null ? 0 : model.cells().length;
     this.keyCells =
         table == null
@@ -223,9 +223,7 @@ final class CsvRecords implements Records {
     if (table.key().contains(column) && lastValues.mayBeCutKey()) {
       throw lastValues.cutKey(rows.line(), field, remedy);
     }
-    if (field.type().kind().isNumber()) {
-      lastValues.requireWholeNumber(rows.line(), field, decimalMark, remedy);
-    }
+    lastValues.requireWhole(rows.line(), field, decimalMark, remedy);
   }
 
   @Override
@@ -313,7 +311,9 @@ final class CsvRecords implements Records {
     }
     if (reading.allRows
         || (allText && width == 1)
-        || (quoted && !Arrays.equals(line.given(), header.given()))) {
+        || (quoted
+            && !Arrays.equals(line.given(), header.given())
+            && (otherHeaders == null || !otherHeaders.isQuotedAsHeader(line)))) {
       return true;
     }
     if (table == null) {
@@ -321,7 +321,7 @@ final class CsvRecords implements Records {
     }
     throw Problems.of(
         "line " + line.line() + " could be the header again, or a row",
-        "Remove it. If it is a row, put its values in quotes or say --all-rows.");
+        "Remove it. If it is a row, say --all-rows.");
   }
 
   /** Whether a column could hold its own name, as a column of numbers named 2024 could. */

@@ -44,10 +44,13 @@ final class OtherHeaders {
 
   private final long quotedNames;
 
-  /** The line before, if it has names of columns, in the quotes that an export gives a row. */
-  private @Nullable Line marked;
+  private final char delimiter;
 
-  OtherHeaders(Line first, @Nullable Table table, boolean partial) {
+  /** The line before, if it has names all in quotes, and so is a header or an export's row. */
+  private @Nullable Line inQuotes;
+
+  OtherHeaders(Line first, char delimiter, @Nullable Table table, boolean partial) {
+    this.delimiter = delimiter;
     this.partial = partial;
     quotedNames = quoted(first);
     header = Headers.names(first);
@@ -98,7 +101,7 @@ final class OtherHeaders {
 
   /** Whether the next line must be seen, whatever it begins with. */
   boolean awaitsLine() {
-    return marked != null;
+    return inQuotes != null;
   }
 
   /**
@@ -106,23 +109,39 @@ final class OtherHeaders {
    * key's, or in a partial load half of the header's, and is no {@linkplain #isRepeat repeat}.
    */
   void refuse(Line line) {
-    Line before = marked;
     boolean repeat = isRepeat(line);
     boolean hasNames = repeat || looksLikeHeader(line);
-    marked = hasNames && quoted(line) > quotedNames && header.size() > 1 ? line : null;
-    if (before != null && !hasNames && isQuotedByHabit(line)) {
-      throw refusal(before);
+    if (inQuotes != null && !hasNames && isNewlyQuoted(line) && hasPlainValue(line)) {
+      // Those quotes were another program's habit.
+      throw refusal(inQuotes);
     }
-    if (hasNames && !repeat && (partial || marked == null)) {
+    inQuotes = hasNames && isNewlyQuoted(line) ? line : null;
+    if (hasNames && !repeat && (partial || quoted(line) <= quotedNames || isQuotedAsHeader(line))) {
       throw refusal(line);
     }
   }
 
-  /** Whether all its values are in quotes, and one of them for no reason. */
-  private static boolean isQuotedByHabit(Line line) {
-    return quoted(line) == line.cells().length
-        && Headers.names(line).stream()
-            .anyMatch(value -> value.matches("\\p{Alnum}+") && !Doubts.namesTotals(value));
+  /**
+   * Between commas, an export marks a row that looks like a header by quotes around one value,
+   * which no program gives a header. Between tabs it has to quote all.
+   */
+  boolean isQuotedAsHeader(Line line) {
+    return delimiter != '\t' && isNewlyQuoted(line);
+  }
+
+  /** Whether it is all in quotes, and the first header has none. */
+  private boolean isNewlyQuoted(Line line) {
+    return header.size() > 1
+        && quotedNames == 0
+        && quoted(line) == Arrays.stream(line.cells()).filter(Objects::nonNull).count();
+  }
+
+  /** Whether it has one to which an export gives no quotes. */
+  private static boolean hasPlainValue(Line line) {
+    return Headers.names(line).stream()
+        .filter(value -> value.matches("[^,;\t\"\\\\\r\n]+"))
+        .map(value -> value.getBytes(UTF_8))
+        .anyMatch(value -> !Doubts.about(value, 0, value.length));
   }
 
   private boolean looksLikeHeader(Line line) {

@@ -93,9 +93,9 @@ public final class QuotedRows {
   }
 
   /** The rows of an export that need quotes, or a load could doubt them. The header is row 0. */
-  public static Set<Long> find(InputStream export, char delimiter)
+  public static Set<Long> find(InputStream export, char delimiter, int keyColumn)
       throws IOException, SQLException {
-    List<Doubt> doubts = doubts(new ExportBlocks(export, delimiter, PIECE_BYTES));
+    List<Doubt> doubts = doubts(new ExportBlocks(export, delimiter, PIECE_BYTES), keyColumn);
     // Between tabs, quotes around a lone value could be text, unless the header has them too.
     return delimiter == '\t' && doubts.stream().anyMatch(doubt -> doubt.filled() < 2)
         ? Sets.union(lines(doubts), Set.of(0L))
@@ -103,13 +103,13 @@ public final class QuotedRows {
   }
 
   /** Surveys the blocks on all cores, and weighs the rows only of those that bring news. */
-  static List<Doubt> doubts(ExportBlocks blocks) throws IOException, SQLException {
+  static List<Doubt> doubts(ExportBlocks blocks, int keyColumn) throws IOException, SQLException {
     ExportBlocks.Lines block = blocks.next();
     if (block == null) {
       return List.of();
     }
     int[] places = IntStream.range(0, block.width()).toArray();
-    Trailers trailers = new Trailers(places.length);
+    Trailers trailers = new Trailers(places.length, keyColumn);
     int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
     Queue<Surveying> begun = new ArrayDeque<>();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {

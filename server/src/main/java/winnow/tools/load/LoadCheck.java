@@ -159,6 +159,10 @@ public final class LoadCheck {
         }
       }
       if (file.numbers().assumed() != null) {
+        if (ofAllRows == null && !records.isDelimited()) {
+          // The pieces do not tell texts from the numbers that the file gives as such.
+          ofAllRows = new WholeFiles(table, reading).read(input).points();
+        }
         Objects.requireNonNullElse(ofAllRows, points).requireKnown(Numbers.SAY_WHICH);
       }
       records.requireWholeEnd(file.numbers().hasComma() ? ',' : '.');

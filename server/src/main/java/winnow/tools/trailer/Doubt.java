@@ -27,7 +27,8 @@ public record Doubt(long line, String reason, List<String> values) {
   public boolean isMarkedAsRow(BitSet quoted, BitSet bareElsewhere) {
     boolean allQuoted =
         IntStream.range(0, values.size())
-            .allMatch(cell -> values.get(cell).isEmpty() || quoted.get(cell));
+                .allMatch(cell -> values.get(cell).isEmpty() || quoted.get(cell))
+            && Doubts.hasNeedlessQuotes(values);
     return quoted.stream()
         .filter(bareElsewhere::get)
         .anyMatch(cell -> allQuoted || Doubts.namesTotals(values.get(cell)));

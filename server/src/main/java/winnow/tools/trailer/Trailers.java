@@ -93,9 +93,9 @@ public final class Trailers {
     this(table.fields().size(), table.key(), TotalWords.column(table));
   }
 
-  /** Finds what would be in doubt under any key, and words for totals in the first column. */
-  public Trailers(int width) {
-    this(width, List.of(), 0);
+  /** Finds what would be in doubt under any key, and words for totals in one column. */
+  public Trailers(int width, int wordColumn) {
+    this(width, List.of(), wordColumn < width ? wordColumn : -1);
   }
 
   private Trailers(int width, List<Integer> key, int wordColumn) {

@@ -36,6 +36,7 @@ class QuotedMessagesTest {
   @CsvSource({
     "amount, -2093 -1500 12.50 2093",
     "amount, -AMPQ -AYag -2093",
+    "amount, -0.12345 -2093",
     "amount, 150 -None 2093 -None -None -None 1500",
     "amount, 150 -AMPQ -AYag -AZ== -2093 7 2093",
     "account, 10002000 -None -null -NULL -AMPQ 10002001",

@@ -216,7 +216,6 @@ class MessageFormatsTest {
           map:trade_id = ref | {"ref":1,"amt":5} | error: column amount gets no value while no column takes the field amt
           map:trade_id = ref;unknown_fields:skip | {"ref":1,"amt":5} | 1
           map:trade_id = ref | {"ref":1,"amt":null} | 1
-          map:trade_id = payload.after.id, note = $deleted | {} | error: not payload.after.id
           map:* = after | {"after":{"trade_id":1},"source":{"db":"x"}} | 1
           map:* = after | {"after":{"trade_id":1,"cash":{"amount":1}}} | error: no column takes the field after.cash
           where:kind = a | {"trade_id":1,"kind":"b","kind":"a"} | error: kind appears more than once

@@ -32,7 +32,8 @@ class ExportBlocksTest {
   }
 
   private static List<Doubt> doubts(byte[] export, int blockBytes) throws Exception {
-    return QuotedRows.doubts(new ExportBlocks(new ByteArrayInputStream(export), ',', blockBytes));
+    return QuotedRows.doubts(
+        new ExportBlocks(new ByteArrayInputStream(export), ',', blockBytes), 0);
   }
 
   @Test

@@ -183,7 +183,13 @@ class FileReadingTest {
             "line 20002 looks like a header.*"),
         form(TEXTS, "k, v\na, b\nv, k\nb, a", "", "line 3 looks like a header.*"),
         form(TEXTS, "k,v\na,b\n\"v\",\"k\"\n\"b\",\"a\"", "", "line 3 looks like a header.*"),
-        form(TEXTS, "k,v\na,b\n\"k\",\"v\"\n\"c\",\"d\"", "", "line 3 looks like a header.*"),
+        form(TEXTS, "k,v\na,b\n\"k\",\"v\"\n\"c\",\"d\"", "", "line 3 could be the header again.*"),
+        form(TEXTS, "k,v\na,b\n\"v\",\"k\"\nb,a", "", "line 3 looks like a header.*"),
+        form(
+            TEXTS,
+            "k\tv\na\tb\n\"v\"\t\"k\"\n\"Bank B\"\t\"T-2\"",
+            "",
+            "line 3 looks like a header.*"),
         form(TEXTS, "k,v\na,b\nk,v", "", "line 3 could be the header again.*"),
         form(
             table(Type.numeric(9, 1)), "k\n1.25", "--round", ".*more than the column's 1 decimals"),

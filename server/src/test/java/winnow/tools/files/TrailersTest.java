@@ -472,7 +472,7 @@ class TrailersTest {
   }
 
   private static void exportAgain(Path file, char delimiter) throws Exception {
-    Export.save(new ByteArrayInputStream(Files.readAllBytes(file)), file, false, delimiter);
+    Export.save(new ByteArrayInputStream(Files.readAllBytes(file)), file, false, delimiter, 0);
   }
 
   private Path write(String text) throws IOException {
