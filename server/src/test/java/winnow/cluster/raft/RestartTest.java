@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.KnownBug;
+import winnow.TestPorts;
 import winnow.base.host.Disk;
 import winnow.base.host.LocalDisk;
 import winnow.cluster.ledger.Member;
@@ -103,6 +104,21 @@ class RestartTest {
       cluster.nodes.forEach(node -> node.start(first, null));
 
       cluster.nodes.forEach(node -> assertThat(version(node)).isEqualTo(version));
+    }
+  }
+
+  @Test
+  void aSoleVoterDoesNotWaitForANewcomerThatFailedToStart() {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      TestNode founder = cluster.node(0);
+      Member.Place never = TestNode.place(TestPorts.freeAddress(), "");
+      founder.ledger().propose(new MemberCommand.Join(2, never, true)).join();
+      long version = write(founder, 1);
+      founder.stop();
+
+      founder.start();
+
+      assertThat(version(founder)).isEqualTo(version);
     }
   }
 
