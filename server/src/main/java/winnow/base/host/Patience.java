@@ -20,6 +20,9 @@ public final class Patience {
   /** Rounds that take this long show that the cluster has more to do than it can. */
   private static final long STRAINED_ROUND_MILLIS = 800;
 
+  /** A round's keys and verdicts wait at about so many nodes in turn, and an append at one. */
+  private static final int APPENDS_IN_ROUND = 3;
+
   /** A node whose timers have been on time for this long has had the time to listen. */
   private static final long ON_TIME_MILLIS = 2000;
 
@@ -95,6 +98,14 @@ public final class Patience {
     if (millis >= STRAINED_ROUND_MILLIS) {
       strain = new Strain(millis, clock.getAsLong() + STRAIN_LASTS_MILLIS);
     }
+  }
+
+  /**
+   * Notes how long most holders took for an append. That shows a flood before any round has ended,
+   * and no silent minority can lengthen it.
+   */
+  public void noteAppend(long millis) {
+    noteRound(APPENDS_IN_ROUND * millis);
   }
 
   /** How far a large cluster is behind with its feeds, or this node with its own work. Else 0. */

@@ -34,6 +34,7 @@ final class Replication {
   private static final int MAX_LAG_IN_PATIENCES = 3;
   private static final int PATIENCE_WITH_LAST_RESORT = 8;
   private static final int PATIENCE_PER_SILENT_HOLDER = 4;
+  private static final int TIMES_THE_OTHERS = 4;
 
   /** Hears of progress and of trouble. */
   interface Listener {
@@ -49,6 +50,8 @@ final class Replication {
     final boolean small;
     boolean storedSomewhere;
     long firstStoredMillis;
+    long lastStoredMillis;
+    int copies;
 
     Sent(Append append, int endRow, long sentMillis, boolean small) {
       this.small = small;
@@ -173,13 +176,24 @@ final class Replication {
       boolean stuck = fewBehind && silence > patience;
       boolean slow = stuck || lag > MAX_LAG_IN_PATIENCES * patience || wasSilent(link, silence);
       if (isLargeCluster()
-          ? (stuck && context.holders().isCalm()) || (slow && seemsDead(link, silence))
+          ? (stuck && standsOut(oldest, silence)) || (slow && seemsDead(link, silence))
           : slow) {
         blame(link.holder, "it is " + lag + " ms behind");
       } else if (!isLargeCluster() && !context.deadlines().isCrowded()) {
         repeatIfLost(link, silence);
       }
     }
+  }
+
+  /**
+   * Whether silence means a fault in a large cluster. A flood begins before any average shows it,
+   * so the time that the other holders took for this very append counts too. A failover would send
+   * its rows once more, to nodes that are as busy.
+   */
+  private boolean standsOut(Sent sent, long silenceMillis) {
+    return context.holders().isCalm()
+        && silenceMillis > context.host().patience().strainMillis()
+        && silenceMillis > TIMES_THE_OTHERS * (sent.lastStoredMillis - sent.sentMillis);
   }
 
   /**
@@ -284,9 +298,16 @@ final class Replication {
   }
 
   private void advance(Link link, int rows, long millis) {
+    int earlierRows = link.durableRows;
     link.durableRows = rows;
     link.progressMillis = millis;
     for (Sent sent : pending) {
+      if (sent.endRow > earlierRows && sent.endRow <= rows) {
+        sent.lastStoredMillis = millis;
+        if (++sent.copies == links.size() / 2 + 1) {
+          context.host().patience().noteAppend(millis - sent.sentMillis);
+        }
+      }
       if (sent.endRow <= rows && !sent.storedSomewhere) {
         context.deadlines().noteStored(sent.sentMillis);
         sent.storedSomewhere = true;

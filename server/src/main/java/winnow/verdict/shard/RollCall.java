@@ -80,7 +80,7 @@ final class RollCall {
 
   /** How long an answer may take. It is longer while this node or most others are busy. */
   long limitMillis() {
-    return promptMillis() + TIMES_USUAL * usualMillis;
+    return promptMillis() + Math.max(TIMES_USUAL * usualMillis, patience.strainMillis());
   }
 
   long promptMillis() {
