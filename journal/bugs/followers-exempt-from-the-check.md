@@ -9,10 +9,10 @@
 **Fix.** The first exemption is gone. The second holds only for a position that is counted from the table's end, or that is just its start. Looking for the same mistake found:
 
 - `ORDER BY _seq LIMIT 1` and `max` over the first n rows are distances from the start too.
-- A distance from any row passed after a swap if it happened to end above the swap. A copy has other distances, so it is refused.
+- A distance from a copied row passed after a swap if it happened to end above the swap. A copy has other distances, so it is refused. The first fix refused a distance from any row, also one that was fed later, which a tester caught.
 - `keys.*` ignored the floor even where spent keys are forgotten. It now counts once the table has a closed period.
 
-**Cost.** On a swapped table, `_seq + 2 > (SELECT max(_seq) ...)` had passed only by that luck. It needs `AND _seq >= 0`, or the arithmetic on the other side, as the manual always said.
+**Cost.** On a swapped table, `_seq + 2 > (SELECT max(_seq) ...)` is refused just after the swap too, and no longer only where its numbers happened to be. It needs `AND _seq >= 0`, or the arithmetic on the other side, as the manual always said.
 The console pages through old duplicates with the check off, since it starts again by itself when the table changes.
 
 **Tests.** `PositionFormsTest.aDistanceFromTheFirstRow…`, `aJobThatFollowsLosersOrKeys…` and `aJobThatFollowsKeys…`.

@@ -233,6 +233,20 @@ class PositionFormsTest extends OnFollowedTable {
     refused("72000", job, follow);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_seq >= (SELECT _seq FROM t WHERE id = 3) + 1",
+        "_seq > coalesce((SELECT _seq FROM t WHERE id = 3), -1)",
+        "_seq > (SELECT max(_seq) - 1 FROM t WHERE id > 0)"
+      })
+  void aJobMayCountFromARowThatCameAfterTheSwap(String bound) throws SQLException {
+    execute(admin, COPY + SWAP);
+    execute(admin, "INSERT INTO t VALUES (3), (4)");
+
+    assertThat(rows(job, "SELECT id FROM t WHERE " + bound)).containsExactly("4");
+  }
+
   @Test
   void anExpiryOfNoRowsRefusesNoReport() throws SQLException {
     execute(admin, "CREATE TABLE young (id int PRIMARY KEY); INSERT INTO young VALUES (1)");

@@ -48,6 +48,7 @@ final class NumberUses {
    * @param markers the rows from whose numbers the position is computed
    * @param hasDefault whether a default or a later row may stand in for a marker that is missing
    * @param isComputed whether it is no marker's own number or time, as one at a distance is not
+   * @param fromEarliest whether the first of the markers counts, and not the last
    */
   record Bound(
       Position position,
@@ -58,7 +59,8 @@ final class NumberUses {
       boolean isRequired,
       Set<NumberedRows> markers,
       boolean hasDefault,
-      boolean isComputed) {}
+      boolean isComputed,
+      boolean fromEarliest) {}
 
   private enum Form {
     NUMBER,
@@ -77,19 +79,21 @@ final class NumberUses {
    * What a column or an expression has of some rows' numbers.
    *
    * @param isOwn false for one that was picked from several rows, as by {@code max}
+   * @param isEarliest whether it was picked from the first of them
    */
-  private record Value(Form form, Set<NumberedRows> rows, boolean isOwn, boolean hasDefault) {
-    static final Value NONE = new Value(Form.OTHER, Set.of(), true, false);
+  private record Value(
+      Form form, Set<NumberedRows> rows, boolean isOwn, boolean hasDefault, boolean isEarliest) {
+    static final Value NONE = new Value(Form.OTHER, Set.of(), true, false, false);
 
     static Value computedFrom(List<Value> parts, boolean isChoice) {
       Value all = parts.stream().reduce(NONE, Value::or);
       return all.rows.isEmpty()
           ? NONE
-          : new Value(Form.OTHER, all.rows, false, isChoice || all.hasDefault);
+          : new Value(Form.OTHER, all.rows, false, isChoice || all.hasDefault, all.isEarliest);
     }
 
-    Value withDefault() {
-      return rows.isEmpty() ? this : new Value(form, rows, isOwn, true);
+    Value ofEarliest() {
+      return rows.isEmpty() ? this : new Value(form, rows, isOwn, true, true);
     }
 
     Value or(Value other) {
@@ -100,7 +104,8 @@ final class NumberUses {
           form == other.form ? form : Form.OTHER,
           Sets.union(rows, other.rows).immutableCopy(),
           isOwn && other.isOwn,
-          hasDefault || other.hasDefault);
+          hasDefault || other.hasDefault,
+          isEarliest || other.isEarliest);
     }
 
     boolean isKinOf(Value other) {
@@ -192,7 +197,7 @@ final class NumberUses {
         if (limit.offset() != null && !limit.offset().equals(Position.number(0))) {
           noteUnknown(skipped, limit.offset());
         }
-        yield skipped.rows.isEmpty() ? below : below.stream().map(Value::withDefault).toList();
+        yield skipped.rows.isEmpty() ? below : below.stream().map(Value::ofEarliest).toList();
       }
       default -> {
         Value made = Value.computedFrom(values(plan.exprs(), place), false);
@@ -226,9 +231,10 @@ final class NumberUses {
             .map(
                 column ->
                     switch (column) {
-                      case Plan.Scan.SEQ -> new Value(Form.NUMBER, Set.of(own), true, hasResends);
+                      case Plan.Scan.SEQ ->
+                          new Value(Form.NUMBER, Set.of(own), true, hasResends, false);
                       case Plan.Scan.WINNER_SEQ ->
-                          new Value(Form.NUMBER, Set.of(winners), true, false);
+                          new Value(Form.NUMBER, Set.of(winners), true, false, false);
                       default -> Value.NONE;
                     })
             .toList();
@@ -281,7 +287,8 @@ final class NumberUses {
     List<Value> parts = values(arguments, place);
     if (PICKS.contains(function) && filter.equals(Expr.Literal.TRUE)) {
       Value each = parts.getFirst();
-      return new Value(each.form, each.rows, false, each.hasDefault || function.equals("min"));
+      Value one = new Value(each.form, each.rows, false, each.hasDefault, each.isEarliest);
+      return function.equals("min") ? one.ofEarliest() : one;
     }
     return function.equals("count") ? Value.NONE : Value.computedFrom(parts, false);
   }
@@ -318,7 +325,7 @@ final class NumberUses {
     return switch (function) {
       case "arrival_time" ->
           first.form == Form.NUMBER
-              ? new Value(Form.TIME, first.rows, first.isOwn, first.hasDefault)
+              ? new Value(Form.TIME, first.rows, first.isOwn, first.hasDefault, first.isEarliest)
               : all;
       case "single_row" -> parts.getLast();
       case "-" -> parts.size() == 2 && first.isKinOf(parts.getLast()) ? Value.NONE : all;
@@ -367,7 +374,8 @@ final class NumberUses {
               effect == Effect.REQUIRED && value.isOwn,
               other.rows,
               other.hasDefault,
-              other.form == Form.OTHER);
+              other.form == Form.OTHER,
+              other.isEarliest || value.isEarliest);
       found = new Use(value.rows, test, bound);
       if (value.isOwn && position.isSingle()) {
         break;

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import winnow.base.row.SqlState;
+import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.query.coordination.QueryAttempt;
@@ -194,13 +195,26 @@ public final class PositionCheck {
     for (Span span : markers.replaced(bound.byTime())) {
       OptionalLong marker =
           leastFrom(bound.position().cut(bound.byTime(), false), Long.MIN_VALUE, markers);
-      // A copy has other distances between its rows.
-      if (marker.isPresent() && (bound.isComputed() || marker.getAsLong() <= span.last())) {
+      if (marker.isPresent()
+          && (marker.getAsLong() <= span.last() || countsFromCopy(bound, markers))) {
         throw bound.position().isHidden(query)
             ? hidden(markers)
             : unchecked(markers, "takes its position from a row that was numbered anew");
       }
     }
+  }
+
+  /** Whether it is at a distance from a row that was copied, among which distances are others. */
+  private boolean countsFromCopy(Bound bound, VoidPositions markers) {
+    if (!bound.isComputed()) {
+      return false;
+    }
+    Plan.Scan scan = markers.scan();
+    Position each =
+        new Position(scan, new Expr.Ref(scan.columns().indexOf(Plan.Scan.SEQ), Type.INT8));
+    long swap = markers.replacedAt();
+    return leastFrom(each, Long.MIN_VALUE, markers).orElse(swap) < swap
+        && (bound.fromEarliest() || leastFrom(each, swap, markers).isEmpty());
   }
 
   private void requireOutside(
