@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.KnownBug;
 import winnow.lab.cluster.LiveFiles;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
@@ -300,6 +301,26 @@ class SinkTest {
     awaitError("again", "stopped", "has no position");
     assertThat(broker.consume("twice")).hasSize(1);
     run("DROP SINK again");
+  }
+
+  /** One row is fed to the copy before the swap, and the old one is copied after it. */
+  @Test
+  void aSinkOfACopyGivesJustTheRowsThatWereFedToIt() throws Exception {
+    run("CREATE TABLE mixed (id int PRIMARY KEY); INSERT INTO mixed VALUES (1)");
+    create("mixed", 1, "");
+    run("CREATE TABLE heir (id int PRIMARY KEY); INSERT INTO heir VALUES (2)");
+    run("BEGIN; ALTER TABLE mixed RENAME TO former; ALTER TABLE heir RENAME TO mixed; COMMIT");
+    String swap = ask("SELECT watermark()").getFirst();
+    run("INSERT INTO mixed TABLE former");
+    awaitError("mixed", "stopped", "no longer named");
+    run("DROP SINK mixed");
+    run(sink("mixed") + " WITH (start " + swap + ")");
+
+    List<String> keys = drain("mixed").stream().map(message -> text(message.key())).toList();
+    run("DROP SINK mixed");
+
+    KnownBug.shows("duplicate", () -> assertThat(keys).doesNotHaveDuplicates());
+    KnownBug.shows("the fed row", () -> assertThat(keys).as("the fed row").contains("2"));
   }
 
   @Test

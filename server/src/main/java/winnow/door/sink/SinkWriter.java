@@ -112,7 +112,7 @@ final class SinkWriter {
       long before = run.position();
       if (before >= lastOfName) {
         throw new SinkOutlet.Impasse(
-            "its table is no longer named \"%s\". It has written all rows from before that, and a sink of the new table goes on with start %d"
+            "its table is no longer named \"%s\". It has written all rows from before that. If the new table got its copied rows before that too, and all others since, its sink goes on with start %d"
                 .formatted(sink.settings().tableName(), lastOfName));
       }
       boolean isBehind = false;
