@@ -9,6 +9,7 @@ And a copy has no defaults, so after a swap a feed that leaves a column out stor
 
 **Fix.** Once a source has dropped a column, all of its columns go into a copy of it only if the INSERT names their places, or the names line up. Refusing only the swap would come too late, since the shifted rows win for good.
 A first rule asked whether the drop came after the copy's link. The tester broke it: one right catch-up moved the link past the drop, and the next one shifted.
-`Successor` also wants a default wherever the source has one.
+Another tester shifted values by the first fill of an empty copy, and by two columns that exchange their names. Both are refused now.
+`Successor` also wants each of the source's defaults, with the same value.
 
 **Tests.** `SuccessorOptionsTest.aCatchUpAfterADroppedColumn…` and `aCopyNeedsADefault…`.

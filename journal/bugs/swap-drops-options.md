@@ -14,6 +14,8 @@
 The same mistake was in three more ways to swap, which are checked too: an empty copy (`WITH NO DATA`), a new table under the name that a rename has freed, and filling a table that has the name already.
 The check runs before the ledger's entry, so old and new nodes still apply an entry alike.
 
+A tester of the fix found that it also refused to drop a staging table, and refused the last step of `restore --table`. A drop now looks only at younger tables, and a restored table is as it was saved. A copy with other names in its key, which had passed, is known by its shape.
+
 **Options that lost.** Carrying the options over by itself cannot work for `cancel_column`, which is fixed, and would silently change the spelling of a copy that feeds have filled meanwhile.
 
 **Cost.** A copy of an old table with text in its key must state `time_of_day`, if only as `unknown`. The error gives the statement.

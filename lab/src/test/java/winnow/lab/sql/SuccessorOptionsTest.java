@@ -98,10 +98,11 @@ class SuccessorOptionsTest extends OnFollowedTable {
   @Test
   void aCopyNeedsADefaultWhereItsSourceHasOne() throws SQLException {
     execute(admin, "CREATE TABLE s (id int PRIMARY KEY, fee int DEFAULT 10)");
-    execute(admin, "CREATE TABLE next (PRIMARY KEY (id)) AS TABLE s");
+    execute(admin, "CREATE TABLE next (id PRIMARY KEY, fee numeric(9,2)) AS TABLE s");
 
     assertThat(refused("55000", admin, RENAMES)).contains("default of its column \"fee\"");
-    execute(admin, "ALTER TABLE next ALTER fee SET DEFAULT 12; " + RENAMES);
+    refused("55000", admin, "ALTER TABLE next ALTER fee SET DEFAULT 12; " + RENAMES);
+    execute(admin, "ALTER TABLE next ALTER fee SET DEFAULT 10; " + RENAMES);
   }
 
   @Test
@@ -121,6 +122,44 @@ class SuccessorOptionsTest extends OnFollowedTable {
     execute(admin, "INSERT INTO renamed SELECT id, 0, sum(amount) FROM s GROUP BY id");
     execute(admin, RENAMES);
     assertThat(number(job, "SELECT sum(amount) FROM s")).isEqualTo(300);
+  }
+
+  @Test
+  void aFirstFillAndExchangedNamesShiftNoValue() throws SQLException {
+    execute(admin, "CREATE TABLE s (id int PRIMARY KEY, fee int, tax int)");
+    execute(admin, "INSERT INTO s VALUES (1, 10, 20)");
+    execute(admin, "CREATE TABLE next (PRIMARY KEY (id)) AS TABLE s");
+    execute(admin, "CREATE TABLE bare (PRIMARY KEY (id)) AS TABLE s WITH NO DATA");
+    execute(
+        admin,
+        "ALTER TABLE s RENAME fee TO x; ALTER TABLE s RENAME tax TO fee; ALTER TABLE s RENAME x TO tax");
+
+    refused("55000", admin, "INSERT INTO next SELECT * FROM s WHERE _seq >= 0");
+    execute(admin, "INSERT INTO next (id, tax, fee) SELECT * FROM s WHERE _seq >= 0");
+    assertThat(refused("55000", admin, RENAMES)).contains("changes to its columns");
+    execute(admin, "ALTER TABLE s DROP fee");
+    refused("55000", admin, "INSERT INTO bare TABLE s");
+  }
+
+  @Test
+  void aStagingTableIsDroppedWhateverItsOptions() throws SQLException {
+    source("time_of_day = short");
+    execute(admin, "CREATE TABLE staging " + COLUMNS + " WITH (expire_after_backup = on)");
+    execute(admin, "ALTER TABLE staging ALTER void SET DEFAULT false");
+
+    execute(admin, "INSERT INTO staging VALUES ('a', 1)");
+    execute(admin, "INSERT INTO s TABLE staging");
+    execute(admin, "DROP TABLE staging");
+
+    assertThat(number(job, "SELECT count(*) FROM s")).isEqualTo(3);
+  }
+
+  @Test
+  void aCopyWithOtherNamesInItsKeyIsCheckedAsItsSourceGoes() throws SQLException {
+    source("expire_after_backup = on");
+    execute(admin, "CREATE TABLE next (time, version, PRIMARY KEY (time, version)) AS TABLE s");
+
+    assertThat(refused("55000", admin, "DROP TABLE s")).contains("expire_after_backup");
   }
 
   @Test

@@ -43,6 +43,9 @@ public final class Restoration {
   /** Where the clock is plainly wrong, so that no order is at stake. */
   private static final long UNCLOCKED_STEP = 16 * WIDE_GAP;
 
+  /** Begins the name of a table that a restore is filling. */
+  public static final String WORKING_PREFIX = "restoring_";
+
   private Restoration() {}
 
   /**

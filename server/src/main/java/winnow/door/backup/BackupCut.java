@@ -46,11 +46,8 @@ public record BackupCut(
 
   static final int FIRST_NAMED_LEVEL = 4;
 
-  /** Begins the name of a table that a restore is filling. */
-  public static final String WORKING_PREFIX = "restoring_";
-
   private static final Pattern WORKING_NAME =
-      Pattern.compile(WORKING_PREFIX + "[0-9a-f]{32}_[0-9a-f]{16}");
+      Pattern.compile(Restoration.WORKING_PREFIX + "[0-9a-f]{32}_[0-9a-f]{16}");
 
   /** Such a table may show expired keys as rows of NULLs, so no backup may save it. */
   public static boolean isUnfinished(Table table) {

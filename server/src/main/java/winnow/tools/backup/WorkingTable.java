@@ -15,10 +15,10 @@ import winnow.base.row.Table;
 import winnow.base.row.TableOption;
 import winnow.base.row.TableOption.Succession;
 import winnow.base.value.Identifiers;
+import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.catalog.ClosedPeriod;
 import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.OldRows;
-import winnow.door.backup.BackupCut;
 import winnow.tools.backup.BackupTable.Stored;
 import winnow.tools.client.Client;
 import winnow.tools.client.Problems;
@@ -175,7 +175,7 @@ final class WorkingTable {
 
   /** Finds or makes the table, shuts earlier tries out of it, and counts its rows. */
   private long takeOver(Connection open) throws SQLException {
-    String prefix = BackupCut.WORKING_PREFIX + origin + "_";
+    String prefix = Restoration.WORKING_PREFIX + origin + "_";
     name = prefix + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     for (int tries = 1; ; tries++) {
       List<String> earlier =

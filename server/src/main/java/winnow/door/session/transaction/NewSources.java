@@ -1,19 +1,25 @@
 package winnow.door.session.transaction;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
+import winnow.base.row.Field;
 import winnow.base.row.Kind;
+import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.TableSources.Link;
 import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.NameHistory;
 import winnow.query.engine.QueryEngine;
 import winnow.query.rewrite.KeptWinners;
 
@@ -68,11 +74,47 @@ record NewSources(TreePMap<String, Link> links) {
     return new NewSources(links.plusAll(made));
   }
 
-  /** Those of these tables that have filled the copy before. */
-  Stream<Table> earlierSources(Table copy, Set<Long> tables, Catalog catalog) {
-    return over(TableSources.of(catalog, copy.id())).stream()
-        .filter(link -> link.copy() == copy.id() && tables.contains(link.source()))
-        .flatMap(link -> Stream.ofNullable(catalog.table(link.source())));
+  /**
+   * Refuses a {@code *} that goes into a copy by position, if its source's columns may have moved
+   * since the copy was made. Rows with values in their neighbours' places would win for good.
+   */
+  void requireUnshifted(Table copy, QueryEngine.Prepared query, Catalog catalog) {
+    List<String> given = namesOf(query.fields());
+    List<String> filled = namesOf(copy.visible().fields());
+    if (Collections.indexOfSubList(filled, given) == 0) {
+      return;
+    }
+    boolean crosses =
+        IntStream.range(0, given.size())
+            .anyMatch(at -> filled.contains(given.get(at)) && filled.indexOf(given.get(at)) != at);
+    for (long id : query.tables()) {
+      Table source = catalog.table(id);
+      if (source == null
+          || Collections.indexOfSubList(given, namesOf(source.visible().fields())) < 0) {
+        continue;
+      }
+      Link link = new Link(copy.id(), id, 0);
+      boolean hasFilled = links.containsKey(link.name()) || link.isKnownTo(catalog);
+      if (source.hasDroppedColumn()
+          ? crosses || hasFilled
+          : crosses && hasFilled && hasRenamed(source, catalog)) {
+        throw new WinnowException(
+            SqlState.WRONG_STATE,
+            "the columns of \"%s\" have changed, and may no longer line up with those of \"%s\""
+                .formatted(source.name(), copy.name()),
+            "Name the columns that they go into, after INSERT INTO.");
+      }
+    }
+  }
+
+  private static boolean hasRenamed(Table source, Catalog catalog) {
+    NameHistory names = catalog.objects().past().of(source.id()).columns();
+    return source.fields().stream()
+        .anyMatch(field -> names.earlierTargets(field.name()).findAny().isPresent());
+  }
+
+  private static List<String> namesOf(List<Field> fields) {
+    return fields.stream().map(Field::name).toList();
   }
 
   /** Stored links, as the transaction leaves them, and with all of its own. */
@@ -112,12 +154,15 @@ record NewSources(TreePMap<String, Link> links) {
     return table.key().stream().map(at -> table.fields().get(at).type().kind());
   }
 
-  /** A raised link no longer tells of the columns that its source has gained since. */
+  /** A raised link no longer tells of the columns that its source has gained or renamed since. */
   private static boolean hasLaterColumns(Table copy, Link link, Catalog catalog) {
     Table source = catalog.table(link.source());
     return source == null
         || !catalog.objects().past().of(source.id()).columns().hasGivenAnyAfter(link.watermark())
-        || source.visible().fields().stream().allMatch(field -> copy.indexOf(field.name()) >= 0);
+        || namesOf(copy.visible().fields()).stream()
+            .filter(name -> source.indexOf(name) >= 0)
+            .toList()
+            .equals(namesOf(source.visible().fields()));
   }
 
   private static Link later(Link one, Link other) {

@@ -1,5 +1,6 @@
 package winnow.door.session.transaction;
 
+import com.google.common.primitives.Doubles;
 import java.util.Map;
 import java.util.StringJoiner;
 import winnow.base.row.Field;
@@ -29,24 +30,51 @@ record Successor(Table table, Table source) {
     return source.key().stream().allMatch(at -> table.indexOf(source.fields().get(at).name()) >= 0);
   }
 
+  /**
+   * For a source that is dropped, after which nothing could be compared: whether the table looks
+   * made to get its name. One that was there first only took its rows, as from a staging table.
+   */
+  boolean mayTakeItsPlace() {
+    return table.id() > source.id()
+        && (hasKeyColumns()
+            || (table.key().size() == source.key().size()
+                && table.columnsInUse().length == source.columnsInUse().length));
+  }
+
+  /** Until it has the name, a spelling that the table states may be that of its own feeds. */
+  Successor beforeRename() {
+    return TimeSpelling.of(source) == TimeSpelling.FULL
+        ? new Successor(table, TimeSpelling.of(table).statedIn(source))
+        : this;
+  }
+
   /** Throws unless it has the source's required options and defaults. It may add others. */
   void requireMeaning() {
     requireOptions();
     source.visible().fields().forEach(this::requireDefault);
   }
 
-  /** A feed that leaves the column out would store NULL from then on. */
+  /** A feed that leaves the column out would store another value from then on. */
   private void requireDefault(Field old) {
     int place = table.indexOf(old.name());
-    if (old.defaultValue() != null
-        && place >= 0
-        && table.fields().get(place).defaultValue() == null) {
+    String value = old.defaultValue();
+    if (value != null && place >= 0 && !hasDefault(table.fields().get(place), value)) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
-          "table \"%s\" cannot give way to one that lacks the default of its column \"%s\""
-              .formatted(source.name(), old.name()),
-          "Give the new table one, with ALTER TABLE ... ALTER COLUMN ... SET DEFAULT. To go on without it, SET winnow.check_copies = off.");
+          "table \"%s\" cannot give way to one that lacks the default of its column \"%s\", %s"
+              .formatted(source.name(), old.name(), value),
+          "Give the new table that with ALTER TABLE ... ALTER COLUMN ... SET DEFAULT. To go on without it, SET winnow.check_copies = off.");
     }
+  }
+
+  /** A wider number has more zeros. */
+  private static boolean hasDefault(Field field, String value) {
+    String own = field.defaultValue();
+    return value.equals(own)
+        || (own != null
+            && field.type().kind().isNumber()
+            && Doubles.tryParse(own) instanceof Double number
+            && number.equals(Doubles.tryParse(value)));
   }
 
   private void requireOptions() {

@@ -3,6 +3,7 @@ package winnow.door.session.transaction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
@@ -10,6 +11,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.TableCopy;
 import winnow.cluster.ledger.TableSources.Link;
 import winnow.cluster.ledger.catalog.Catalog;
@@ -31,11 +33,20 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
     for (Link link : links) {
       Table source = before.catalog().table(link.source());
       Table successor = after.table(link.copy());
-      if (source != null && successor != null && givesWay(source, successor)) {
-        if (link.isInDoubt()) {
-          throw otherWinners(source.name(), nameOfCopy(link));
-        }
-        Successor.copy(before, successor, source).requireMeaning();
+      if (source == null || successor == null) {
+        continue;
+      }
+      boolean givesWay = givesWay(source, successor);
+      if (givesWay && link.isInDoubt()) {
+        throw otherWinners(source.name(), nameOfCopy(link));
+      }
+      Successor copied = Successor.copy(before, successor, source);
+      if (takesName(source, successor)) {
+        copied.requireMeaning();
+      } else if (after.table(source.id()) == null && copied.mayTakeItsPlace()) {
+        copied.beforeRename().requireMeaning();
+      }
+      if (givesWay) {
         TableCopy copy = new TableCopy(source.id(), source.name(), link.watermark());
         if (checkedAnyway.contains(copy)) {
           continue;
@@ -62,15 +73,15 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
     Catalog catalog = before.catalog();
     for (long id : CatalogCommit.relations(steps)) {
       Table taker = after.table(id);
-      if (taker == null || taker.name().equals(Relations.name(catalog, id))) {
+      String was = Objects.requireNonNullElse(Relations.name(catalog, id), "");
+      // A table that is restored comes back as it was saved.
+      if (taker == null || taker.name().equals(was) || was.startsWith(Restoration.WORKING_PREFIX)) {
         continue;
       }
       Table holder = catalog.tables().get(taker.name());
       Table source = holder != null ? holder : lastHolder(catalog, taker.name());
       // DROP and CREATE make another table, unless that is a copy.
-      boolean isAnother =
-          source == null
-              || (after.table(source.id()) == null && Relations.name(catalog, id) == null);
+      boolean isAnother = source == null || (after.table(source.id()) == null && was.isEmpty());
       if (source != null && !isAnother && new Successor(taker, source).hasKeyColumns()) {
         new Successor(taker, source).requireMeaning();
       }
@@ -143,12 +154,14 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
     if (copy == null) {
       return false;
     }
-    boolean takesName =
-        !copy.name().equals(Relations.name(before.catalog(), copy.id()))
-            && (copy.name().equals(source.name())
-                || before.catalog().objects().past().names().hasMeant(copy.name(), source.id()));
-    return takesName
+    return takesName(source, copy)
         || (after.table(source.id()) == null && new Successor(copy, source).hasKeyColumns());
+  }
+
+  private boolean takesName(Table source, Table copy) {
+    return !copy.name().equals(Relations.name(before.catalog(), copy.id()))
+        && (copy.name().equals(source.name())
+            || before.catalog().objects().past().names().hasMeant(copy.name(), source.id()));
   }
 
   private @Nullable String nameOfCopy(Link link) {

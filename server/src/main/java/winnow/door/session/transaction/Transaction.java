@@ -1,7 +1,6 @@
 package winnow.door.session.transaction;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -108,31 +106,11 @@ public final class Transaction {
     copied = copied.afterRead(tables, readAt);
   }
 
-  /**
-   * For an INSERT that names no columns. Once a copy's source has dropped a column, its {@code *}
-   * may put the later ones into their neighbours' places, and those rows would win for good.
-   */
+  /** For an INSERT that names no columns. See {@link NewSources#requireUnshifted}. */
   public void requireUnshifted(Table copy, QueryEngine.Prepared query) {
-    List<String> given = namesOf(query.fields());
-    List<String> filled = namesOf(copy.visible().fields());
-    if (!session.variables().checksCopies() || Collections.indexOfSubList(filled, given) == 0) {
-      return;
+    if (session.variables().checksCopies()) {
+      copied.added().requireUnshifted(copy, query, node.ledger().state().catalog());
     }
-    Catalog catalog = node.ledger().state().catalog();
-    for (Table source : copied.added().earlierSources(copy, query.tables(), catalog).toList()) {
-      if (source.hasDroppedColumn()
-          && Collections.indexOfSubList(given, namesOf(source.visible().fields())) >= 0) {
-        throw new WinnowException(
-            SqlState.WRONG_STATE,
-            "\"%s\" has dropped a column, so its columns may no longer line up with those of \"%s\""
-                .formatted(source.name(), copy.name()),
-            "Name the columns that they go into, after INSERT INTO.");
-      }
-    }
-  }
-
-  private static List<String> namesOf(List<Field> fields) {
-    return fields.stream().map(Field::name).toList();
   }
 
   /** Notes that the rows of a query, which read at this watermark, have gone into a table. */
