@@ -164,10 +164,13 @@ public record BackupTable(
   }
 
   String describe() {
-    String keys =
-        expired.isEmpty() ? "" : ", and only the keys of %,d more".formatted(expiredKeys());
+    return describe(table, winners(), expiredKeys(), dropped);
+  }
+
+  static String describe(Table table, long winners, long bareKeys, boolean dropped) {
+    String keys = bareKeys == 0 ? "" : ", and only the keys of %,d more".formatted(bareKeys);
     return "%s: %,d winners%s%s"
-        .formatted(label(), winners(), keys, dropped ? ", dropped since" : "");
+        .formatted(labelOf(table), winners, keys, dropped ? ", dropped since" : "");
   }
 
   void reportRulesOff(PrintWriter out) {

@@ -171,17 +171,17 @@ final class BucketSource implements BackupSource {
   public List<String> checkOthers() {
     List<String> lines = new ArrayList<>();
     for (BucketTable gone : unneeded.values()) {
-      String found;
       try {
         gone.check();
-        found = "%,d winners, dropped since".formatted(gone.winners());
+        lines.add(gone.describeAsDropped());
       } catch (WinnowException failure) {
         if (!failure.state().equals(SqlState.BAD_FILE)) {
           throw failure;
         }
-        found = "dropped since, and cannot be restored: " + failure.getMessage();
+        lines.add(
+            "%s: dropped since, and cannot be restored: %s"
+                .formatted(BackupTable.labelOf(gone.table()), failure.getMessage()));
       }
-      lines.add(BackupTable.labelOf(gone.table()) + ": " + found);
     }
     return lines;
   }

@@ -146,8 +146,11 @@ public final class BucketTable {
     return new PieceMerge(table, isKeysOnly(from), within, files, from, to);
   }
 
-  long winners() {
-    return spans().stream().mapToLong(Span::winners).sum();
+  String describeAsDropped() {
+    List<Span> spans = spans();
+    long all = spans.stream().mapToLong(Span::winners).sum();
+    long bare = spans.stream().filter(one -> isKeysOnly(one.from())).mapToLong(Span::winners).sum();
+    return BackupTable.describe(table, all - bare, bare, true);
   }
 
   void check() {
