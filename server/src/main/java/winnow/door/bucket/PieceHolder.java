@@ -38,6 +38,7 @@ import winnow.rows.segment.Segment;
 import winnow.rows.segment.SegmentWriter;
 import winnow.rows.store.Buckets;
 import winnow.rows.store.Copy;
+import winnow.rows.store.DroppedTables.Remains;
 import winnow.rows.store.FileId;
 import winnow.rows.store.LocalStore;
 
@@ -242,7 +243,7 @@ final class PieceHolder {
     DiskFile file = host.disk().open(id.path());
     try {
       Segment segment = Segment.openUnmapped(file);
-      boolean isCold = segment.stubEnd() > ledger.state().catalog().floorOf(wanted.table()).freed();
+      boolean isCold = segment.stubEnd() > latest(ledger.state(), wanted.table()).freed();
       boolean isExpired = segment.isStub() && !isCold;
       if (isExpired && !wanted.mayBeStub()) {
         throw new WinnowException(SqlState.UNAVAILABLE, "rows expired before they were uploaded");
@@ -269,10 +270,7 @@ final class PieceHolder {
   }
 
   private Packed buildTail(LedgerState state, WantedRows wanted) {
-    Table table = state.catalog().table(wanted.table());
-    if (table == null) {
-      throw new WinnowException(SqlState.UNAVAILABLE, "a table was dropped before it was uploaded");
-    }
+    Table table = latest(state, wanted.table()).table();
     DiskFile draft = draft();
     try (Copy tail = stretch(state, table.id(), wanted.extent(), wanted.from(), wanted.to())) {
       SeqMap seqs = tail.seqs();
@@ -307,7 +305,21 @@ final class PieceHolder {
   }
 
   private Copy stretch(LedgerState state, long table, long extent, int from, int to) {
-    return new LogStretch(store.open(state, table, extent), from, to);
+    LedgerState having = state.with(latest(state, table).extents());
+    return new LogStretch(store.open(having, table, extent), from, to);
+  }
+
+  /** A table as a state has it, or as it was before it was dropped. */
+  private Remains latest(LedgerState state, long id) {
+    Table table = state.catalog().table(id);
+    Remains found =
+        table == null
+            ? store.dropped().find(id)
+            : new Remains(table, state.catalog().floorOf(id).freed(), state.extents());
+    if (found == null) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "a table was dropped before it was uploaded");
+    }
+    return found;
   }
 
   /** Full disks may be waiting for this checkpoint to let rows expire. */

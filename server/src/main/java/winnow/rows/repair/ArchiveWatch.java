@@ -70,6 +70,9 @@ final class ArchiveWatch {
    */
   private final Set<Long> leftInPass = new HashSet<>();
 
+  /** The dropped tables whose archived files are still here. */
+  private final Set<Long> dropped = new LinkedHashSet<>();
+
   private final Set<PlacementGroupId> lacking = new LinkedHashSet<>();
   private final Map<PlacementGroupId, Long> sparedUntilMillis = new HashMap<>();
   private Set<FileId> knownDamaged = Set.of();
@@ -172,6 +175,7 @@ final class ArchiveWatch {
   boolean survey(LedgerState state, boolean awaited) {
     try {
       noteChanges(state);
+      deleteDropped();
       endSparing();
       noteDamage(state);
       scrubOneVolume(state);
@@ -210,8 +214,15 @@ final class ArchiveWatch {
             unchecked.putIfAbsent(table, old.nextNumber());
           }
         });
-    for (long dropped : Sets.difference(before.keySet(), seen.keySet())) {
-      extentFiles.forEachSegment(dropped, Long.MAX_VALUE, extentFiles::delete);
+    dropped.addAll(Sets.difference(before.keySet(), seen.keySet()));
+  }
+
+  private void deleteDropped() {
+    for (long table : List.copyOf(dropped)) {
+      if (store.dropped().find(table) == null) {
+        extentFiles.forEachSegment(table, Long.MAX_VALUE, extentFiles::delete);
+        dropped.remove(table);
+      }
     }
   }
 

@@ -92,7 +92,7 @@ final class Janitor {
 
   /** Deletes a file that is not needed, and says whether it needs no more watching. */
   private boolean settle(LedgerState state, FileId file) {
-    if (sparedUntilMillis.containsKey(file)) {
+    if (sparedUntilMillis.containsKey(file) || store.dropped().find(file.table()) != null) {
       return false;
     }
     if (ArchiveWatch.isArchived(state, file)) {

@@ -51,6 +51,7 @@ public final class LocalStore implements Store {
   private final ExtentFiles extentFiles;
   private final DiskHealth health;
   private final Transfers transfers;
+  private final DroppedTables dropped;
   private volatile @Nullable ColdCache cold;
 
   private LocalStore(Host host, Ledger ledger) {
@@ -67,6 +68,7 @@ public final class LocalStore implements Store {
     }
     this.health = DiskHealth.start(host, ledger);
     this.transfers = Transfers.start(host, ledger, extentFiles, origins, health);
+    this.dropped = DroppedTables.start(host, ledger, health);
     Appender.start(host, extentFiles, origins, health);
     Loop loop = host.loop("unmap");
     loop.every(TRIM_MILLIS, extentFiles::closeIdleSegments);
@@ -103,6 +105,10 @@ public final class LocalStore implements Store {
 
   public DiskHealth health() {
     return health;
+  }
+
+  public DroppedTables dropped() {
+    return dropped;
   }
 
   public Transfers transfers() {
