@@ -41,6 +41,7 @@ public final class S3Server implements AutoCloseable {
   private final Path dir;
   private final int port = ProcessCluster.freePort(PORTS);
   private Process process;
+  private String secretKey = SECRET_KEY;
 
   private S3Server(Kind kind, Path dir) {
     this.kind = kind;
@@ -80,7 +81,7 @@ public final class S3Server implements AutoCloseable {
                 "MINIO_ROOT_USER",
                 ACCESS_KEY,
                 "MINIO_ROOT_PASSWORD",
-                SECRET_KEY,
+                secretKey,
                 "MINIO_KMS_SECRET_KEY",
                 "test:" + "A".repeat(43) + "=",
                 "MINIO_UPDATE",
@@ -96,6 +97,13 @@ public final class S3Server implements AutoCloseable {
           .isTrue();
       Pause.millis(200);
     }
+  }
+
+  /** Starts again with a new secret, and refuses the old one. */
+  void changeKeys() throws IOException {
+    close();
+    secretKey += "-new";
+    restart();
   }
 
   private boolean isReady() {
@@ -119,7 +127,7 @@ public final class S3Server implements AutoCloseable {
         """
         {"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
           "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}"""
-            .formatted(ACCESS_KEY, SECRET_KEY));
+            .formatted(ACCESS_KEY, secretKey));
     List<String> words = new ArrayList<>(List.of(PROGRAMS + "/weed", "server", "-dir=."));
     words.addAll(List.of("-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"));
     words.addAll(List.of("-filer", "-filer.localSocket=filer.sock", "-s3", "-s3.config=s3.json"));
@@ -149,7 +157,7 @@ public final class S3Server implements AutoCloseable {
   /** ALTER CLUSTER SET STORAGE for a prefix, with more options after a comma. */
   public String setting(String prefix, String more) {
     return "ALTER CLUSTER SET STORAGE '%s' WITH (endpoint '%s', region '%s', access_key '%s', secret_key '%s'%s)"
-        .formatted(url(prefix), endpoint(), REGION, ACCESS_KEY, SECRET_KEY, more);
+        .formatted(url(prefix), endpoint(), REGION, ACCESS_KEY, secretKey, more);
   }
 
   Map<String, String> environment() {
@@ -157,7 +165,7 @@ public final class S3Server implements AutoCloseable {
         "AWS_ENDPOINT_URL", endpoint(),
         "AWS_REGION", REGION,
         "AWS_ACCESS_KEY_ID", ACCESS_KEY,
-        "AWS_SECRET_ACCESS_KEY", SECRET_KEY,
+        "AWS_SECRET_ACCESS_KEY", secretKey,
         "AWS_SESSION_TOKEN", "");
   }
 
@@ -201,7 +209,7 @@ public final class S3Server implements AutoCloseable {
     List<String> curl = new ArrayList<>(List.of("curl", "-qsSf", "--noproxy", "*", "-m", "20"));
     curl.addAll(List.of("--aws-sigv4", "aws:amz:" + REGION + ":s3"));
     curl.addAll(List.of("-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD"));
-    curl.addAll(List.of("-u", ACCESS_KEY + ":" + SECRET_KEY, endpoint() + "/" + BUCKET + path));
+    curl.addAll(List.of("-u", ACCESS_KEY + ":" + secretKey, endpoint() + "/" + BUCKET + path));
     curl.addAll(List.of(arguments));
     return ProcessCluster.run(curl, Map.of());
   }

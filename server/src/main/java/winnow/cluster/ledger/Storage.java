@@ -27,7 +27,11 @@ public record Storage(
     @Nullable Predecessor former) {
   public static final int LEVEL = 4;
 
-  /** What is kept of a replaced storage. */
+  /**
+   * What is kept of a replaced storage.
+   *
+   * @param id changes with its keys
+   */
   public record Predecessor(long id, BucketAddress address, @Nullable Keys keys, Saved last) {}
 
   public Storage(
@@ -120,13 +124,21 @@ public record Storage(
     return withCold(cold.minusAll(cold.keySet().stream().filter(id -> !tables.test(id)).toList()));
   }
 
+  /** This one, not set yet, whose keys have been found to read an earlier one too. */
+  public Storage lendingKeysTo(Storage source) {
+    var renewed = new Predecessor(-id, source.address, keys, source.last);
+    return new Storage(id, address, keys, last, trouble, cold, renewed);
+  }
+
   /** This one in the place of another, whose cold rows stay where they are for now. */
   Storage succeeding(Storage old) {
     Storage source = old.coldSource();
+    Storage reader =
+        former != null && former.address.equals(source.address) ? coldSource() : source;
     Predecessor needed =
         source.last.number == 0 || continues(source)
             ? null
-            : new Predecessor(source.id, source.address, source.keys, source.last);
+            : new Predecessor(reader.id, source.address, reader.keys, source.last);
     return new Storage(id, address, keys, last, trouble, old.cold, needed);
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import winnow.base.bucket.BucketAddress;
 import winnow.base.bucket.BucketKeys;
 import winnow.base.bucket.BucketProbe;
 import winnow.base.bucket.ObjectStore;
@@ -70,17 +71,37 @@ public final class S3Buckets implements Buckets {
   /** A prefix that has this cluster's checkpoints is taken up where they end. */
   private Storage admit(StorageDefinition.Admit asked) {
     BucketKeys given = asked.keys();
-    try (ObjectStore bucket =
-        new S3Bucket(asked.address(), given == null ? BucketKeys.in(System.getenv()) : given)) {
+    BucketKeys keys = given == null ? BucketKeys.in(System.getenv()) : given;
+    try (ObjectStore bucket = new S3Bucket(asked.address(), keys)) {
       BucketProbe.run(bucket);
       StoredCheckpoint last =
           WinnowException.await(new CheckpointChain(bucket).ownEnd(ledger, 0)).sound();
-      return new Storage(
-          asked.id(),
-          asked.address(),
-          given == null ? null : secrets.seal(given.joined()),
-          last.number() == 0 ? Storage.Saved.none(host.wallMillis()) : last.summary(),
-          null);
+      Storage admitted =
+          new Storage(
+              asked.id(),
+              asked.address(),
+              given == null ? null : secrets.seal(given.joined()),
+              last.number() == 0 ? Storage.Saved.none(host.wallMillis()) : last.summary(),
+              null);
+      Storage old = ledger.state().storage();
+      return old != null && alsoRead(keys, asked.address(), old.coldSource())
+          ? admitted.lendingKeysTo(old.coldSource())
+          : admitted;
+    }
+  }
+
+  /** The old keys may have been revoked. New ones are shown to no other endpoint than their own. */
+  private static boolean alsoRead(BucketKeys keys, BucketAddress own, Storage source) {
+    if (source.last().number() == 0
+        || !own.endpoint().equals(source.address().endpoint())
+        || own.url().equals(source.address().url())) {
+      return false;
+    }
+    try (ObjectStore bucket = new S3Bucket(source.address(), keys)) {
+      return WinnowException.await(new CheckpointChain(bucket).read(source.last().number()))
+          .isPresent();
+    } catch (WinnowException refused) {
+      return false;
     }
   }
 }
