@@ -10,11 +10,15 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import winnow.lab.cluster.Pause;
 
-/** Stands before a store, and hangs up on the requests that a test picks. */
+/** Stands before a store, and hangs up on the requests that a test picks, or slows its answers. */
 final class BrokenDownloads implements AutoCloseable {
+  private static final int DROP_BYTES = 256;
+
   final AtomicInteger broken = new AtomicInteger();
   volatile Predicate<String> breaks = _ -> false;
+  volatile long tricklesUntilNanos = System.nanoTime();
   private final ServerSocket door = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final int storePort;
 
@@ -50,11 +54,20 @@ final class BrokenDownloads implements AutoCloseable {
           broken.incrementAndGet();
           return;
         }
-        out.write(bytes, 0, count);
+        int sent = 0;
+        for (; from.getPort() == storePort && sent < count && trickles(); sent += DROP_BYTES) {
+          out.write(bytes, sent, Math.min(DROP_BYTES, count - sent));
+          Pause.millis(100);
+        }
+        out.write(bytes, Math.min(sent, count), Math.max(0, count - sent));
       }
     } catch (IOException _) {
       // The other direction has ended.
     }
+  }
+
+  private boolean trickles() {
+    return System.nanoTime() - tricklesUntilNanos < 0;
   }
 
   @Override

@@ -14,8 +14,16 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -256,6 +264,82 @@ class ColdRowsTest {
       await(() -> rows(db, "SELECT moving_from FROM sys.storage").equals(List.of("")));
       assertThat(server.objects("q/segments/")).hasSameSizeAs(server.objects("p/segments/"));
       assertThat(rows(db, "SELECT note FROM t")).containsExactly("first");
+    }
+  }
+
+  @Test
+  void newKeysDuringAMoveServeTheOldPrefixToo() throws Exception {
+    try (BrokenDownloads way = new BrokenDownloads(server);
+        EmbeddedNode node = EmbeddedNode.start(dir, SETTINGS);
+        Connection db = node.connect(0)) {
+      execute(db, TABLE + "; INSERT INTO t (id, note) VALUES (1, 'first')");
+      execute(db, server.setting("p", "").replace(server.endpoint(), way.endpoint()));
+      cool(db);
+      way.breaks = call -> call.contains("/q/segments/");
+      execute(db, server.setting("q", "").replace(server.endpoint(), way.endpoint()));
+      server.changeKeys();
+      execute(db, server.setting("q", "").replace(server.endpoint(), way.endpoint()));
+
+      assertThat(rows(db, "SELECT moving_from FROM sys.storage")).containsExactly("s3://records/p");
+      assertThat(rows(db, "SELECT note FROM t")).containsExactly("first");
+      way.breaks = _ -> false;
+      awaitCheckpoint(db);
+      assertThat(server.objects("q/segments/")).hasSameSizeAs(server.objects("p/segments/"));
+    }
+  }
+
+  @Test
+  void aStoreThatIsSlowIsNotTakenForSilent() throws Exception {
+    try (BrokenDownloads way = new BrokenDownloads(server);
+        EmbeddedNode node = EmbeddedNode.start(dir, SETTINGS);
+        Connection db = node.connect(0)) {
+      execute(db, TABLE + "; SET winnow.cache = off");
+      execute(
+          db, "INSERT INTO t (id, note) SELECT g, md5(g::text) FROM generate_series(1, 9000) g");
+      String report = "SELECT max(note) FROM t";
+      List<String> expected = rows(db, report);
+      execute(db, server.setting("p", "").replace(server.endpoint(), way.endpoint()));
+      cool(db);
+
+      way.tricklesUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(7);
+      assertThat(rows(db, report)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void readersThatWaitForManyPagesFillNoSmallHeap() throws Exception {
+    try (ProcessCluster cluster =
+            new ProcessCluster(dir.resolve("small"), 1, ProcessCluster.freePort(1), Map.of())
+                .up("256m", List.of("storage.checkpointMillis=200"));
+        Connection db = cluster.connect(0);
+        ExecutorService readers = Executors.newCachedThreadPool()) {
+      execute(db, TABLE);
+      SplittableRandom random = new SplittableRandom(1);
+      byte[] note = new byte[500_000];
+      for (int id = 0; id < 100; id++) {
+        random.nextBytes(note);
+        execute(
+            db,
+            "INSERT INTO t (id, note) VALUES (%d, '%s')"
+                .formatted(id, Base64.getEncoder().encodeToString(note)));
+      }
+      execute(db, server.setting("p", ""));
+      cool(db);
+      assertThat(number(db, "SELECT length(note) FROM t WHERE id = 0")).isPositive();
+
+      server.signal("STOP");
+      Callable<Boolean> reader =
+          () -> {
+            try (Connection own = cluster.connect(0)) {
+              execute(own, "SET winnow.cache = off");
+              assertRefused(own, "SELECT max(md5(note)) FROM t", "57P03", "");
+              return true;
+            }
+          };
+      for (Future<Boolean> read : readers.invokeAll(Collections.nCopies(48, reader))) {
+        read.get();
+      }
+      assertThat(number(db, "SELECT count(*) FROM t")).isEqualTo(100);
     }
   }
 

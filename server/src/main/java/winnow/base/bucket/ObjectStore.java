@@ -29,6 +29,12 @@ public interface ObjectStore extends AutoCloseable {
   /** Some bytes of an object: fewer or none if it is too short, and none if it is missing. */
   CompletableFuture<Optional<byte[]>> read(String name, long position, int length);
 
+  /** The same, for a caller that has to tell a slow answer from none. */
+  default CompletableFuture<Optional<byte[]>> read(
+      String name, long position, int length, Runnable onBytes) {
+    return read(name, position, length);
+  }
+
   /** The least of the names that begin so. The newest objects may be left out. */
   CompletableFuture<Optional<String>> firstName(String start);
 

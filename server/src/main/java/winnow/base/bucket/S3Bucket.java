@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -170,11 +171,17 @@ public final class S3Bucket implements ObjectStore {
 
   @Override
   public CompletableFuture<Optional<byte[]>> read(String name, long position, int length) {
+    return read(name, position, length, () -> {});
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> read(
+      String name, long position, int length, Runnable onBytes) {
     String range = "bytes=" + position + "-" + (position + length - 1);
     Call<byte[]> read =
         () -> {
           try (var body = client.getObject(get(name).range(range).build())) {
-            byte[] bytes = body.readNBytes(length);
+            byte[] bytes = readUpTo(length, body, onBytes);
             Long announced = body.response().contentLength();
             requireWhole(bytes.length, announced == null ? length : Math.min(length, announced));
             return bytes;
@@ -182,6 +189,17 @@ public final class S3Bucket implements ObjectStore {
         };
     return call(
         () -> unless(RANGE_NOT_THERE, () -> unless(NOT_FOUND, read)).flatMap(found -> found));
+  }
+
+  private static byte[] readUpTo(int length, InputStream body, Runnable onBytes)
+      throws IOException {
+    byte[] bytes = new byte[length];
+    int filled = 0;
+    for (int count; filled < length && (count = body.read(bytes, filled, length - filled)) >= 0; ) {
+      filled += count;
+      onBytes.run();
+    }
+    return filled == length ? bytes : Arrays.copyOf(bytes, filled);
   }
 
   private static long requireWhole(long received, long announced) throws IOException {

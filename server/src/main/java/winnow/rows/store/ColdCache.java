@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -105,7 +106,7 @@ final class ColdCache {
    * @return how many bytes it has asked for
    */
   synchronized long fetch(
-      Object reader, CachedObject object, BitSet pages, Collection<CompletableFuture<?>> awaited) {
+      Object reader, CachedObject object, BitSet pages, Set<CompletableFuture<?>> awaited) {
     BitSet missing = new BitSet();
     for (int page : pages.stream().toArray()) {
       CompletableFuture<?> request = object.coming.get(page);
@@ -153,9 +154,13 @@ final class ColdCache {
     return done;
   }
 
+  private void noteBytes() {
+    silentSinceMillis = host.nowMillis();
+  }
+
   /** Gives the reason if the disk does not take them. */
   private @Nullable WinnowException keep(CachedObject object, int firstPage, byte[] bytes) {
-    silentSinceMillis = host.nowMillis();
+    noteBytes();
     host.meters().counter("winnow.storage.cold.bytes").increment(bytes.length);
     try {
       object.add(firstPage, bytes, () -> extentFiles.draft(health.claim(Use.COPY)));
@@ -218,7 +223,7 @@ final class ColdCache {
     if (running == null) {
       Loop loop = host.loop("cold-cache");
       loop.every(TIDY_MILLIS, this::tidy);
-      running = new Running(loop, new RangeFetcher(host, ledger, buckets, loop));
+      running = new Running(loop, new RangeFetcher(host, ledger, buckets, loop, this::noteBytes));
     }
     return running;
   }

@@ -3,9 +3,12 @@ package winnow.rows.store;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -138,7 +141,7 @@ final class ColdRead<T> implements Store {
 
   // Guarded by this.
   private final Map<FileId, CachedObject> pinned = new LinkedHashMap<>();
-  private final List<CompletableFuture<?>> awaited = new ArrayList<>();
+  private final Set<CompletableFuture<?>> awaited = new LinkedHashSet<>();
   private @Nullable WinnowException badBytes;
   private boolean hasMissed;
   private long askedBytes;
@@ -240,9 +243,7 @@ final class ColdRead<T> implements Store {
         loop.after(
             requests.isEmpty() ? PAUSE_MILLIS : LONGEST_WAVE_MILLIS, () -> over.complete(true));
     if (!requests.isEmpty()) {
-      var _ =
-          CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
-              .whenComplete((_, _) -> over.complete(true));
+      endAfter(requests.iterator(), over);
     }
     var _ =
         over.thenRun(
@@ -259,6 +260,19 @@ final class ColdRead<T> implements Store {
                 fail(refusal);
               }
             });
+  }
+
+  /** It waits for one at a time, since what each wave hangs on a request stays until that ends. */
+  private static void endAfter(
+      Iterator<CompletableFuture<?>> requests, CompletableFuture<Boolean> wave) {
+    while (requests.hasNext() && !wave.isDone()) {
+      CompletableFuture<?> request = requests.next();
+      if (!request.isDone()) {
+        var _ = request.whenComplete((_, _) -> endAfter(requests, wave));
+        return;
+      }
+    }
+    wave.complete(true);
   }
 
   /** Gives the pause before the next attempt, or throws if there is to be none. */

@@ -40,12 +40,17 @@ final class RangeFetcher {
   private final Ledger ledger;
   private final Buckets buckets;
   private final Loop loop;
+  private final Runnable onBytes;
   private final Queue<Wanted> small = new ArrayDeque<>();
   private final Queue<Wanted> large = new ArrayDeque<>();
   private int requests;
   private long requestedBytes;
 
-  RangeFetcher(Host host, Ledger ledger, Buckets buckets, Loop loop) {
+  /**
+   * @param onBytes runs, on any thread, when a part of a range has come
+   */
+  RangeFetcher(Host host, Ledger ledger, Buckets buckets, Loop loop, Runnable onBytes) {
+    this.onBytes = onBytes;
     this.host = host;
     this.ledger = ledger;
     this.buckets = buckets;
@@ -111,7 +116,8 @@ final class RangeFetcher {
     host.meters().counter("winnow.storage.cold.requests").increment();
     return buckets
         .open(storage.coldSource())
-        .thenCompose(bucket -> bucket.read(wanted.segment.path(), wanted.position, wanted.length));
+        .thenCompose(
+            bucket -> bucket.read(wanted.segment.path(), wanted.position, wanted.length, onBytes));
   }
 
   private void ended(Wanted wanted) {
