@@ -10,6 +10,7 @@
 | `KeptDifferencesTest` | A file's name changed between two listings. | Its extent closed after 2 s without rows. On a slow machine that came before the resends, whose own extent was too small to be frozen until the restart. | It fills one extent of a fixed size, and lists the files once the nodes are dead. |
 | `UnreachableRowsTest`, `UnreachableKeysTest` | Readers, and the start of seven nodes, ran into their limits. | Too few cores | The limits stay, and they [run alone](../steady-checks.md). |
 | `LateWritesTest` | A broken invariant, `fromKey > toKey`, in its first crowded run | To play a node that is behind, it showed an old state to all services. The sequencer, whose state never goes back, took a range of rounds backwards. No trace was kept, so this is from reading. | Only sessions see the old state. `EmbeddedNode` now reports a broken invariant with its trace. |
+| `KeeperRaceTest` | A report took 2.7 s of the 2 allowed, in one crowded run, and 2.2 s in another. | The paused keeper happened to lead the ledger, and the election took two terms. The test assumed that no query in a block asks the leader, but each does. With elections of 4 s, it failed both runs that paused the leader, and neither of the two others. | It makes its table anew until the leader is none of its keepers. The limit stays. |
 | `HarnessTest` | It found two files where it expected one, every time. | A sole voter had come to leave a link beside its note. | It asks only that the class's folder is used. |
 
 These races were found by reading, and were never seen to strike:

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -12,12 +11,12 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.lab.cluster.KeptViews;
+import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 
 /** A keeper that stops costs its readers a moment, and no row. */
@@ -28,19 +27,16 @@ class KeeperRaceTest {
   private static final int GROUPS = 400_000;
   private static final Duration PROMPT = Duration.ofSeconds(2);
   private static final String REPORT = "SELECT count(*), sum(amount) FROM t WHERE account = 7";
+  private static final String VIEW =
+      "CREATE MATERIALIZED VIEW p AS SELECT account, count(*), sum(amount) FROM t GROUP BY 1";
+  private static final String KEEPERS = "(SELECT node FROM sys.materialized_views)";
 
   @Test
   void anotherKeeperAnswersWhenOneIsPausedOrKilled(@TempDir Path dir) throws Exception {
     try (ProcessCluster cluster = ProcessCluster.start(dir, NODES)) {
       fill(cluster);
-      int reader =
-          IntStream.range(0, NODES)
-              .filter(node -> !Files.exists(cluster.folder(node).resolve("groups")))
-              .findFirst()
-              .orElseThrow();
-      try (Connection db = cluster.connect(reader)) {
+      try (Connection db = cluster.connect(reader(cluster))) {
         List<String> ids = rows(db, "SELECT id FROM sys.nodes ORDER BY length(sql), sql");
-        // In a block no read waits for the ledger, whose leader the keeper may be.
         execute(db, "BEGIN; DECLARE c CURSOR FOR SELECT account FROM p");
         int paused = keeperOf(ids, db);
         Set<String> seen = new HashSet<>(rows(db, "FETCH 10 FROM c"));
@@ -63,16 +59,42 @@ class KeeperRaceTest {
 
   private static void fill(ProcessCluster cluster) throws SQLException {
     try (Connection db = cluster.connect(0)) {
+      createTableThatTheLeaderDoesNotKeep(db);
       execute(
           db,
-          """
-          CREATE TABLE t (id int PRIMARY KEY, account int, amount int);
-          INSERT INTO t SELECT i, i %% %d, 3 FROM generate_series(1, %<d + 10) i"""
+          "INSERT INTO t SELECT i, i %% %d, 3 FROM generate_series(1, %<d + 10) i"
               .formatted(GROUPS));
-      execute(
-          db,
-          "CREATE MATERIALIZED VIEW p AS SELECT account, count(*), sum(amount) FROM t GROUP BY 1");
+      execute(db, VIEW);
       KeptViews.await(db, 3);
+    }
+  }
+
+  /**
+   * Each query asks the ledger's leader, so the stop of a keeper that leads would time an election.
+   * A view's keepers follow from the id of its table.
+   */
+  private static void createTableThatTheLeaderDoesNotKeep(Connection db) throws SQLException {
+    boolean leaderKeeps;
+    do {
+      execute(db, "DROP TABLE IF EXISTS t");
+      execute(db, "CREATE TABLE t (id int PRIMARY KEY, account int, amount int)");
+      execute(db, VIEW);
+      while (rows(db, KEEPERS).size() < 3) {
+        Pause.millis(50);
+      }
+      leaderKeeps =
+          !rows(db, "SELECT id FROM sys.nodes WHERE leader AND id IN " + KEEPERS).isEmpty();
+      execute(db, "DROP MATERIALIZED VIEW p");
+    } while (leaderKeeps);
+  }
+
+  /** The place of the node that neither keeps nor leads. */
+  private static int reader(ProcessCluster cluster) throws SQLException {
+    try (Connection db = cluster.connect(0)) {
+      List<String> others =
+          rows(db, "SELECT sql FROM sys.nodes WHERE NOT leader AND id NOT IN " + KEEPERS);
+      assertThat(others).hasSize(1);
+      return cluster.endpoints().hosts().indexOf(others.getFirst());
     }
   }
 
