@@ -12,6 +12,7 @@
 - `ParquetRuns` walks the runs of marks, booleans and dictionary places before any row is sent, and checks the blocks of differences. The library cuts a run's value down to its width, so that a mark of 2 is NULL.
 - The footer is read a second time, by Parquet's own strict parser. A footer whose list of row groups had become empty loaded no row and said that all was well, so the groups must add up to the file's count.
 - A decimal must fit its own type, and the type its bytes.
+- A tester of these checks found two more flips in the footer: a column with NULLs that is called required, and a scale above the precision. Both are refused.
 
 | Reader | Flips | pyarrow refuses, and the file loads with other values |
 |---|---|---|

@@ -69,11 +69,12 @@ final class ParquetColumn {
     groups = Ints.toArray(places);
     type = typeOf(schema);
     Integer bytes = schema.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY ? schema.typeLength() : null;
-    if (bytes != null
-        && schema.logicalType() instanceof LogicalType.DecimalType decimal
-        && decimal.precision() > (Byte.SIZE * bytes - 1) * Math.log10(2)) {
+    if (schema.logicalType() instanceof LogicalType.DecimalType decimal
+        && (decimal.scale() < 0
+            || decimal.scale() > decimal.precision()
+            || (bytes != null && decimal.precision() > (Byte.SIZE * bytes - 1) * Math.log10(2)))) {
       throw Problems.of(
-          "its column \"%s\" has too few bytes for its digits, so the file is damaged"
+          "its column \"%s\" cannot have the digits that it claims, so the file is damaged"
               .formatted(name()));
     }
     isBytes =

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.SizeStatistics;
 import org.apache.parquet.format.Util;
 import winnow.tools.client.Problems;
 
@@ -41,7 +42,7 @@ final class ParquetPages {
 
   /** Throws unless each of these flat columns has one value for each row. */
   static void requireRows(Path file, FileMetaData footer, List<ColumnSchema> columns) {
-    requireFooter(file);
+    requireFooter(file, columns);
     long rows = footer.rowGroups().stream().mapToLong(RowGroup::numRows).sum();
     if (rows < footer.numRows()) {
       throw Problems.of(
@@ -63,12 +64,24 @@ final class ParquetPages {
   }
 
   /** The library passes over a field that is damaged, and goes on without it. */
-  private static void requireFooter(Path file) {
+  private static void requireFooter(Path file, List<ColumnSchema> columns) {
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer length = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
       long end = channel.size() - 2 * Integer.BYTES;
       channel.read(length, end);
-      Util.readFileMetaData(new ParquetPages(channel).from(end - length.getInt(0)));
+      var footer = Util.readFileMetaData(new ParquetPages(channel).from(end - length.getInt(0)));
+      for (var group : footer.getRow_groups()) {
+        for (ColumnSchema column : columns) {
+          var chunk = group.getColumns().get(column.columnIndex()).getMeta_data();
+          SizeStatistics sizes = chunk.getSize_statistics();
+          int levels = sizes == null ? 0 : sizes.getDefinition_level_histogramSize();
+          boolean hasNulls = chunk.isSetStatistics() && chunk.getStatistics().getNull_count() > 0;
+          if ((levels != 0 && levels != column.maxDefinitionLevel() + 1)
+              || (hasNulls && column.maxDefinitionLevel() == 0)) {
+            throw new IOException("it disagrees on whether \"" + column.name() + "\" may be NULL");
+          }
+        }
+      }
     } catch (IOException damaged) {
       throw Problems.of("its footer is damaged: " + damaged.getMessage());
     }

@@ -61,6 +61,9 @@ final class ParquetRuns {
     take(body, header.getRepetition_levels_byte_length());
     ByteBuffer levels = take(body, header.getDefinition_levels_byte_length());
     int rows = header.getNum_values();
+    if (presentLevel == 0 && header.getNum_nulls() > 0) {
+      throw new IndexOutOfBoundsException("NULLs in a column that can have none");
+    }
     int values = presentLevel == 0 ? rows : present(levels, rows);
     if (hasRuns(header.getEncoding()) && values > 0) {
       boolean isPacked = !header.isSetIs_compressed() || header.isIs_compressed();

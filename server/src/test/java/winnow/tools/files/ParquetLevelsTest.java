@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -85,19 +86,58 @@ class ParquetLevelsTest {
 
   @Test
   void aFooterThatHasLostItsGroupsIsRefused() throws IOException {
-    Path file = write(FieldRepetitionType.REQUIRED, Encoding.RLE, 1);
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    out.writeBytes(MAGIC);
+    Path file = withFooter(footer -> footer.setRow_groups(List.of()));
+
+    assertThatThrownBy(() -> amounts(file)).hasMessageContaining("its groups have 0 of its 2 rows");
+  }
+
+  @Test
+  void aColumnWithNullsThatIsCalledRequiredIsRefused() throws IOException {
+    Path file =
+        withFooter(
+            footer ->
+                footer.getSchema().getLast().setRepetition_type(FieldRepetitionType.REQUIRED));
+
+    assertThatThrownBy(() -> amounts(file)).hasMessageContaining("may be NULL");
+  }
+
+  @Test
+  void aScaleAboveThePrecisionIsRefused() throws IOException {
+    Path file =
+        withFooter(
+            footer ->
+                footer
+                    .getSchema()
+                    .getLast()
+                    .setScale(18)
+                    .getLogicalType()
+                    .getDECIMAL()
+                    .setScale(18));
+
+    assertThatThrownBy(() -> amounts(file)).hasMessageContaining("the file is damaged");
+  }
+
+  /** A NULL and an amount, under a footer that has been changed. */
+  private Path withFooter(Consumer<FileMetaData> change) throws IOException {
+    MessageType schema =
+        MessageTypeParser.parseMessageType("message m { optional int32 a (DECIMAL(4,2)); }");
+    Path file = folder.resolve("footer.parquet");
+    try (ParquetWriter<Group> writer =
+        ExampleParquetWriter.builder(new LocalOutputFile(file)).withType(schema).build()) {
+      writer.write(new SimpleGroup(schema));
+      writer.write(new SimpleGroup(schema).append("a", 1250));
+    }
     byte[] sound = Files.readAllBytes(file);
     int length = ByteBuffer.wrap(sound).order(ByteOrder.LITTLE_ENDIAN).getInt(sound.length - 8);
-    FileMetaData footer =
-        Util.readFileMetaData(new ByteArrayInputStream(sound, sound.length - 8 - length, length));
-    Util.writeFileMetaData(footer.setRow_groups(List.of()), out);
-    out.writeBytes(littleEndian(out.size() - MAGIC.length));
+    int start = sound.length - 8 - length;
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(sound, start, length));
+    change.accept(footer);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(sound, 0, start);
+    Util.writeFileMetaData(footer, out);
+    out.writeBytes(littleEndian(out.size() - start));
     out.writeBytes(MAGIC);
-
-    assertThatThrownBy(() -> amounts(Files.write(file, out.toByteArray())))
-        .hasMessageContaining("its groups have 0 of its 1 rows");
+    return Files.write(file, out.toByteArray());
   }
 
   @ParameterizedTest
