@@ -28,10 +28,10 @@ import winnow.door.parquet.RowGroup;
  * table has ever had, so it outlasts a new name or type, and is never given again.
  */
 record LakeSchema(List<Field> fields, Schema iceberg) {
-  /** Of a text in a bound. */
   /** Manifests have counts and bounds for the first so many, as by Iceberg's own default. */
   static final int MEASURED_COLUMNS = 100;
 
+  /** Of a text in a bound. */
   private static final int BOUND_LENGTH = 32;
 
   static LakeSchema of(Table table) {
