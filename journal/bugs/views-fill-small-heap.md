@@ -8,6 +8,8 @@
 
 **Fix.** A keeper makes one run at a time for each 4 MB of the queries' memory beyond 12 MB, and two at least. With four at a time the heap still filled. The answers of copies, which had no bound, have the same one.
 
+**The same with indexes.** A tester (a model) then filled the heap by making 16 indexes. The first guess was the holders' workers again. A dump at the moment of refusal showed 17 spilling aggregates and no scan: the leader read the samples of all new indexes at once. It now reads one for each 32 MB of the queries' memory.
+
 **Cost.** None was seen on `256m`: the views caught up in 30 s, and with four at a time in 76 s. A node of `2g` makes up to about 60 at once, which only a large cluster could pass before.
 
-**Test.** `SlowKeeperTest.itMakesNoMoreRuns…`.
+**Test.** `SlowKeeperTest.itMakesNoMoreRuns…` and `theSamplesOfNewViews…`.

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,14 +27,14 @@ import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 import winnow.query.projection.GroupMessages;
 
-/** A keeper with the memory of the smallest node, whose holder puts off all of its reads. */
+/** A keeper with the memory of the smallest node, whose holder puts off its reads. */
 @Timeout(180)
 class SlowKeeperTest {
   /** By read, how often it was put off. */
   private final Map<Long, Integer> putOff = new ConcurrentHashMap<>();
 
   private final List<String> refusals = new CopyOnWriteArrayList<>();
-  private volatile boolean isSlow;
+  private volatile Predicate<Fragment> isPutOff = _ -> false;
   private EmbeddedNode node;
   private Connection db;
 
@@ -60,7 +61,7 @@ class SlowKeeperTest {
         Network.class,
         (_, method, arguments) -> {
           Object request = method.getName().equals("call") ? arguments[1] : null;
-          if (isSlow && request instanceof ScanRequest scan && scan.fragment().isTakenWhole()) {
+          if (request instanceof ScanRequest scan && isPutOff.test(scan.fragment())) {
             putOff.merge(scan.read(), 1, Integer::sum);
             return CompletableFuture.failedFuture(SlowReads.noPlace());
           }
@@ -80,13 +81,8 @@ class SlowKeeperTest {
 
   @Test
   void itMakesNoMoreRunsAtOnceThanItsMemoryHolds() throws SQLException {
-    isSlow = true;
-    for (int view = 0; view < 6; view++) {
-      execute(
-          db,
-          "CREATE MATERIALIZED VIEW v%d AS SELECT id, sum(n + %<d) FROM latest.t GROUP BY 1"
-              .formatted(view));
-    }
+    isPutOff = Fragment::isTakenWhole;
+    declareSix();
     String steps =
         "SELECT value FROM sys.meters WHERE name LIKE '%groups.steps' AND tags LIKE '%long%'";
     while (number(db, steps) < 6
@@ -94,22 +90,43 @@ class SlowKeeperTest {
       Pause.millis(20);
     }
     assertThat(putOff).hasSize(2);
-    isSlow = false;
+    isPutOff = _ -> false;
     KeptViews.await(db, 6);
+  }
+
+  @Test
+  void theSamplesOfNewViewsAreReadOneByOne() throws SQLException {
+    isPutOff = fragment -> !fragment.isTakenWhole();
+    declareSix();
+    KeptViews.await(db, 6);
+    // By then the leader has seen all six several times.
+    while (putOff.values().stream().noneMatch(times -> times > 80)) {
+      Pause.millis(20);
+    }
+    assertThat(putOff).hasSize(1);
+  }
+
+  private void declareSix() throws SQLException {
+    for (int view = 0; view < 6; view++) {
+      execute(
+          db,
+          "CREATE MATERIALIZED VIEW v%d AS SELECT id, sum(n + %<d) FROM latest.t GROUP BY 1"
+              .formatted(view));
+    }
   }
 
   @Test
   void onceAReaderHasWaitedInVainTheNextScansAtOnce() throws SQLException {
     execute(db, "CREATE MATERIALIZED VIEW v AS SELECT id, sum(n) FROM t GROUP BY 1");
     KeptViews.await(db, 1);
-    isSlow = true;
+    isPutOff = Fragment::isTakenWhole;
     execute(db, "INSERT INTO t VALUES (1, 1, 2)");
     assertThat(rows(db, "TABLE v")).containsExactly("1|3");
     refusals.clear();
     assertThat(rows(db, "SELECT sum FROM v")).containsExactly("3");
     assertThat(refusals).containsExactly("these groups are catching up slowly");
 
-    isSlow = false;
+    isPutOff = _ -> false;
     while (!KeptViews.answer(db, "TABLE v")) {
       Pause.millis(20);
     }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
@@ -63,12 +64,20 @@ public final class TableSampler implements Sampler {
    */
   private static final List<Integer> PROBED_ROWS = List.of(2, 32, 512);
 
+  /** One sample at a time is read for each so much of the queries' memory. */
+  private static final long BYTES_PER_SAMPLE = 32 << 20;
+
   private final QueryServices shared;
+  private final Semaphore places;
   private final SampleLimit limit;
   private final long leastRows;
 
   public TableSampler(Host host, QueryServices shared) {
     this.shared = shared;
+    places =
+        new Semaphore(
+            Math.clamp(shared.workspace().memoryBytes() / BYTES_PER_SAMPLE, 1, Short.MAX_VALUE),
+            true);
     limit = new SampleLimit(host);
     leastRows = host.settings().getLong(Setting.LEARN_LEAST_ROWS);
   }
@@ -81,6 +90,15 @@ public final class TableSampler implements Sampler {
   /** It takes no turn, since an overloaded cluster needs its projections most. */
   @Override
   public @Nullable Estimate estimate(Candidate candidate, List<KeptAggregate> examples) {
+    places.acquireUninterruptibly();
+    try {
+      return estimateNow(candidate, examples);
+    } finally {
+      places.release();
+    }
+  }
+
+  private @Nullable Estimate estimateNow(Candidate candidate, List<KeptAggregate> examples) {
     LedgerState state = shared.ledger().state();
     Table table = state.catalog().table(candidate.aggregate().table());
     ZoneId zone = ZoneId.of(candidate.zone());
