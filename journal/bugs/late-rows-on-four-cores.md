@@ -55,6 +55,9 @@ Reports still get their projections. The case of 10,000 segments ran once each, 
 
 ## What is left
 
+**The worst lag is not mended.** A tester (a model) ran the same command three times in turn with c6ed313f, on four cores of a busy machine. The poll's median was 8.1, 1.0 and 0.8 s against 1.4, 4.0 and 1.1, and its worst 31, 28 and 14 s against 13, 15 and 11.
+It strikes in the first 45 s of cold nodes. Without reports the worst was 2.5 s. By the code, a follower is one kind among all reports and builds, and each slow poll leaves the next more rows. `FairQueueTest.aFollowerKeeps…` shows only that share.
+
 **R1 is still slower than in 0.7.0 on cores so overloaded.** Its scan gives way while its projection is made. Then all three keepers are raced, and each catches up by itself, so the holders read the new rows three times. The cache read them once.
 `TicketTest.aReportThatGivesWayWaitsForNoOtherReport` shows one part of the wait: all reports that give way on a node share one turn, whatever their kinds. No test shows the figure, which needs real overload.
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import winnow.KnownBug;
 
 class FairQueueTest {
   private static final WorkKind CHEAP = new WorkKind(Priority.NORMAL, 1);
@@ -24,6 +25,18 @@ class FairQueueTest {
     add(CHEAP);
     serve(1010);
     assertThat(served.get(HEAVY) - served.get(CHEAP)).as("at most one step").isBetween(0L, 6464L);
+  }
+
+  /** A job that follows a table must keep up with its feeds, however many reports wait. */
+  @Test
+  void aFollowerKeepsItsShareAmongManyKindsOfReport() {
+    IntStream.range(10, 40).forEach(shape -> add(new WorkKind(Priority.NORMAL, shape)));
+    add(CHEAP);
+    serve(3100);
+
+    long all = served.values().stream().mapToLong(Long::longValue).sum();
+    String bug = "the follower's share";
+    KnownBug.shows(bug, () -> assertThat(served.get(CHEAP)).as(bug).isGreaterThan(all / 10));
   }
 
   @Test
