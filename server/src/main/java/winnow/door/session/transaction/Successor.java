@@ -70,11 +70,8 @@ record Successor(Table table, Table source) {
   /** A wider number has more zeros. */
   private static boolean hasDefault(Field field, String value) {
     String own = field.defaultValue();
-    return value.equals(own)
-        || (own != null
-            && field.type().kind().isNumber()
-            && Doubles.tryParse(own) instanceof Double number
-            && number.equals(Doubles.tryParse(value)));
+    Double number = own != null && field.type().kind().isNumber() ? Doubles.tryParse(own) : null;
+    return value.equals(own) || (number != null && number.equals(Doubles.tryParse(value)));
   }
 
   private void requireOptions() {
