@@ -143,6 +143,33 @@ class OldFactsTest {
     }
   }
 
+  @Test
+  void anAlteredTableAnswersAtItsLastWatermarkAfterARestoreToo() throws Exception {
+    ReleasedFiles.unpack(BACKUPS.resolve("0.5.0.tar.gz"), dir);
+    try (ProcessCluster node = ProcessCluster.start(dir.resolve("new"), 1);
+        Connection db = node.connect(0)) {
+      String said =
+          node.winnow(
+              "restore", dir.resolve("backup").toString(), "--url=" + node.endpoints().url());
+      String asOfBackup =
+          "SET winnow.as_of = " + said.replaceAll("(?s).*watermark up to (\\d+).*", "$1");
+      String count = "SELECT count(*) FROM kept";
+      long resumed = number(db, "SELECT watermark()");
+      long rows = number(db, count);
+      execute(db, asOfBackup);
+      assertThat(number(db, count)).isEqualTo(rows);
+
+      execute(db, "RESET winnow.as_of");
+      execute(db, "CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (1)");
+      assertThat(number(db, "SELECT watermark()")).isGreaterThan(resumed);
+      execute(db, asOfBackup);
+      assertThatThrownBy(() -> number(db, count))
+          .hasMessageContaining("watermark " + resumed + " on");
+      execute(db, "SET winnow.as_of = " + resumed);
+      assertThat(number(db, count)).isEqualTo(rows);
+    }
+  }
+
   private static String spelling(Connection db, String table) throws SQLException {
     String columns = "sys.columns WHERE key_position = 1 AND table_name = '" + table + "'";
     return rows(db, "SELECT time_of_day FROM " + columns).getFirst();

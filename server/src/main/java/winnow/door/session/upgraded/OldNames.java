@@ -29,30 +29,42 @@ public record OldNames(LedgerState state, Stamps stamps) {
   private static final long MARGIN_MILLIS = Duration.ofDays(1).toMillis();
 
   /**
-   * The present watermark passes, since live reads give the same answer there.
+   * The present watermark passes, since live reads give the same answer there. So does a backup's,
+   * until the restored cluster has numbered a row.
    *
    * @param named the tables and views that a query names, by today's names
    * @param reached those and all that its views read. A view finds its tables' columns by position.
    */
   public void requireKnown(long watermark, Set<String> named, Set<String> reached) {
-    if (watermark >= state.watermark()) {
+    if (beyondGaps(watermark) >= state.watermark()) {
       return;
     }
     for (String name : reached) {
       Table table = state.catalog().tables().get(name);
       long first = table == null || named.contains(name) ? firstKnown(name, watermark) : 0;
       if (watermark < first) {
+        long readable = Math.min(beyondGaps(first), state.watermark());
         throw new WinnowException(
             SqlState.INVALID_PARAMETER,
             "\"%s\" may have had other columns or another meaning at watermark %d, which a release before 0.6.0 did not record"
                 .formatted(name, watermark),
-            "It can be read from watermark %d on.".formatted(Math.min(first, state.watermark()))
+            "It can be read from watermark %d on.".formatted(readable)
                 + (table == null
                     ? ""
                     : " If it has been as it is since an earlier one: "
                         + OldTables.remedy(table, TableOption.NAMES_SINCE, "WATERMARK")));
       }
     }
+  }
+
+  /** The number itself, or the end of the restores' gaps that follow it, which have no rows. */
+  private long beyondGaps(long watermark) {
+    for (Restoration.Gap gap : Restoration.gaps(state.catalog())) {
+      if (gap.saved() <= watermark && watermark < gap.resumed()) {
+        return beyondGaps(gap.resumed());
+      }
+    }
+    return watermark;
   }
 
   /** Any number up to the watermark, if that is known. */
