@@ -6,7 +6,7 @@
 
 **Cause.** So that a full disk would not stop checkpoints, any failure to read an object counted as a sound object.
 
-**Fix.** Only a full disk skips a read, and not while a loss is on record. The same mistake was in two more places: a lesser trouble replaced the record of a loss, which let `keep_local` go on, and each try sampled other open logs, so that a damaged one was soon passed over.
+**Fix.** Only a full disk skips a read, and not while a loss is on record. The same mistake was in two more places: a lesser trouble replaced the record of a loss, which let `keep_local` go on, and each try sampled other open logs, so that a damaged one was soon passed over. Setting the same prefix again, as for new keys, also ended the record, and now keeps it.
 
 **Cost.** A failed download now delays its checkpoint to the next try.
 

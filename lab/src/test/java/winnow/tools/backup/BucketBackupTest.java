@@ -446,6 +446,9 @@ class BucketBackupTest {
       assertThat(way.broken).hasPositiveValue();
       assertThat(Storage.in(node.ledger().state()).hasLoss()).isTrue();
       assertThat(Storage.in(node.ledger().state()).last().number()).isEqualTo(last);
+
+      execute(db, server.setting("p", "").replace(server.endpoint(), way.endpoint()));
+      assertThat(Storage.in(node.ledger().state()).hasLoss()).as("with new keys").isTrue();
     }
   }
 

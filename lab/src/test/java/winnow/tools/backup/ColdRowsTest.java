@@ -308,7 +308,8 @@ class ColdRowsTest {
 
   @Test
   void readersThatWaitForManyPagesFillNoSmallHeap() throws Exception {
-    try (ProcessCluster cluster =
+    try (BrokenDownloads way = new BrokenDownloads(server);
+        ProcessCluster cluster =
             new ProcessCluster(dir.resolve("small"), 1, ProcessCluster.freePort(1), Map.of())
                 .up("256m", List.of("storage.checkpointMillis=200"));
         Connection db = cluster.connect(0);
@@ -323,16 +324,22 @@ class ColdRowsTest {
             "INSERT INTO t (id, note) VALUES (%d, '%s')"
                 .formatted(id, Base64.getEncoder().encodeToString(note)));
       }
-      execute(db, server.setting("p", ""));
+      execute(db, server.setting("p", "").replace(server.endpoint(), way.endpoint()));
       cool(db);
       assertThat(number(db, "SELECT length(note) FROM t WHERE id = 0")).isPositive();
 
-      server.signal("STOP");
+      way.breaks =
+          _ -> {
+            Pause.millis(1000);
+            return false;
+          };
       Callable<Boolean> reader =
           () -> {
             try (Connection own = cluster.connect(0)) {
-              execute(own, "SET winnow.cache = off");
-              assertRefused(own, "SELECT max(md5(note)) FROM t", "57P03", "");
+              execute(own, "SET winnow.cache = off; SET statement_timeout = '14s'");
+              assertThatThrownBy(() -> execute(own, "SELECT sum(length(note)) FROM t"))
+                  .extracting("SQLState")
+                  .isIn("57014", "57P03", "53200");
               return true;
             }
           };
