@@ -13,6 +13,6 @@ Keeping each dropped sink's position in the ledger would spare a first sink into
 
 **Open.** A tester of the fix showed that the new start is right only if the copy was filled before the swap and fed after it. Rows that are copied later come twice, and rows that were fed earlier never.
 One number cannot part the two kinds, and nothing records which of a table's rows were copied: the link has only the source's watermark, and goes at the swap. A fix has to keep the spans of `_seq` that each copying statement got, and have a successor's sink leave those out.
-`SinkTest.aSinkOfACopy…` shows both.
+Until then, copying after the swap is refused while either sink exists. `SinkTest.aSinkOfACopy…` shows that, and the skipped row.
 
 **Tests.** `SinkTest.afterASwap…`, `oneThatIsMadeAgain…` and `aTopicThatHasHadRows…`.

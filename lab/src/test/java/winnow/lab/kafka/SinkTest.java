@@ -303,7 +303,7 @@ class SinkTest {
     run("DROP SINK again");
   }
 
-  /** One row is fed to the copy before the swap, and the old one is copied after it. */
+  /** One row is fed to the copy before the swap, and the old one would be copied after it. */
   @Test
   void aSinkOfACopyGivesJustTheRowsThatWereFedToIt() throws Exception {
     run("CREATE TABLE mixed (id int PRIMARY KEY); INSERT INTO mixed VALUES (1)");
@@ -311,15 +311,18 @@ class SinkTest {
     run("CREATE TABLE heir (id int PRIMARY KEY); INSERT INTO heir VALUES (2)");
     run("BEGIN; ALTER TABLE mixed RENAME TO former; ALTER TABLE heir RENAME TO mixed; COMMIT");
     String swap = ask("SELECT watermark()").getFirst();
-    run("INSERT INTO mixed TABLE former");
+    String copy = "INSERT INTO mixed TABLE former";
+    assertThatThrownBy(() -> run(copy)).hasMessageContaining("twice");
     awaitError("mixed", "stopped", "no longer named");
     run("DROP SINK mixed");
     run(sink("mixed") + " WITH (start " + swap + ")");
 
+    assertThatThrownBy(() -> run(copy)).hasMessageContaining("twice");
+
     List<String> keys = drain("mixed").stream().map(message -> text(message.key())).toList();
     run("DROP SINK mixed");
 
-    KnownBug.shows("duplicate", () -> assertThat(keys).doesNotHaveDuplicates());
+    assertThat(keys).containsOnlyOnce("1");
     KnownBug.shows("the fed row", () -> assertThat(keys).as("the fed row").contains("2"));
   }
 

@@ -163,6 +163,25 @@ class SuccessorOptionsTest extends OnFollowedTable {
   }
 
   @Test
+  void undoingASwapKeepsTheOptionsToo() throws SQLException {
+    source("retention = '1 day'");
+    execute(admin, "CREATE TABLE next (PRIMARY KEY (at, version)) AS TABLE s; " + RENAMES);
+    execute(admin, "ALTER TABLE s SET (expire_after_backup = on)");
+    execute(admin, "INSERT INTO old TABLE s");
+
+    assertThat(refused("55000", admin, "DROP TABLE s")).contains("expire_after_backup");
+  }
+
+  @Test
+  void aDefaultMayGetAnotherType() throws SQLException {
+    execute(admin, "CREATE TABLE s (id int PRIMARY KEY, due timestamp DEFAULT '2026-01-01')");
+    execute(admin, "CREATE TABLE next (id PRIMARY KEY, due timestamptz) AS TABLE s");
+
+    refused("55000", admin, RENAMES);
+    execute(admin, "ALTER TABLE next ALTER due SET DEFAULT '2026-01-01 00:00+00'; " + RENAMES);
+  }
+
+  @Test
   void aTableThatIsDroppedAndMadeAgainIsAnother() throws SQLException {
     source(String.join(", ", OPTIONS));
 

@@ -136,12 +136,17 @@ public record StoredSink(
             state.catalog().objects().past().names().lostAt(settings.tableName, settings.table));
   }
 
+  /** Whether the table has rows that it is yet to write. */
+  public boolean hasRowsLeft(LedgerState state, long table) {
+    return needsRowsOf(state, table)
+        && position() < lastOfName(state)
+        && state.extents().hasRowsFrom(table, position());
+  }
+
   /** Throws if rows of the table would go with it that a sink has yet to write. */
   static void requireWritten(LedgerState state, Table table) {
     for (StoredSink sink : state.sinks().values()) {
-      if (sink.needsRowsOf(state, table.id())
-          && sink.position() < sink.lastOfName(state)
-          && state.extents().hasRowsFrom(table.id(), sink.position())) {
+      if (sink.hasRowsLeft(state, table.id())) {
         throw new WinnowException(
             SqlState.WRONG_STATE,
             "cannot drop table \"%s\": sink \"%s\" has written only its rows below %d"

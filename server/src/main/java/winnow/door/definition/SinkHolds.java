@@ -63,7 +63,7 @@ final class SinkHolds {
     if (sink.heldSince() != 0
         && table != null
         && table.option(TableOption.RETENTION) != null
-        && sink.needsRowsOf(state, table.id())) {
+        && sink.hasRowsLeft(state, table.id())) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
           "sink \"%s\" keeps rows of table \"%s\" from expiring that it has not written"

@@ -2,8 +2,10 @@ package winnow.door.session.transaction;
 
 import com.google.common.primitives.Doubles;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import winnow.base.row.Field;
+import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
@@ -30,15 +32,10 @@ record Successor(Table table, Table source) {
     return source.key().stream().allMatch(at -> table.indexOf(source.fields().get(at).name()) >= 0);
   }
 
-  /**
-   * For a source that is dropped, after which nothing could be compared: whether the table looks
-   * made to get its name. One that was there first only took its rows, as from a staging table.
-   */
-  boolean mayTakeItsPlace() {
-    return table.id() > source.id()
-        && (hasKeyColumns()
-            || (table.key().size() == source.key().size()
-                && table.columnsInUse().length == source.columnsInUse().length));
+  /** Whether it has as many columns as the source, and as many in its key. */
+  boolean hasShape() {
+    return table.key().size() == source.key().size()
+        && table.columnsInUse().length == source.columnsInUse().length;
   }
 
   /** Until it has the name, a spelling that the table states may be that of its own feeds. */
@@ -58,7 +55,7 @@ record Successor(Table table, Table source) {
   private void requireDefault(Field old) {
     int place = table.indexOf(old.name());
     String value = old.defaultValue();
-    if (value != null && place >= 0 && !hasDefault(table.fields().get(place), value)) {
+    if (value != null && place >= 0 && !hasDefault(table.fields().get(place), old)) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
           "table \"%s\" cannot give way to one that lacks the default of its column \"%s\", %s"
@@ -67,11 +64,18 @@ record Successor(Table table, Table source) {
     }
   }
 
-  /** A wider number has more zeros. */
-  private static boolean hasDefault(Field field, String value) {
+  /** A wider number has more zeros. Another kind of value may be meant to differ. */
+  private static boolean hasDefault(Field field, Field old) {
     String own = field.defaultValue();
-    Double number = own != null && field.type().kind().isNumber() ? Doubles.tryParse(own) : null;
-    return value.equals(own) || (number != null && number.equals(Doubles.tryParse(value)));
+    String wanted = Objects.requireNonNull(old.defaultValue());
+    if (own == null || own.equals(wanted)) {
+      return own != null;
+    }
+    Kind kind = field.type().kind();
+    Kind oldKind = old.type().kind();
+    return kind.isNumber() && oldKind.isNumber()
+        ? Doubles.tryParse(own) instanceof Double number && number.equals(Doubles.tryParse(wanted))
+        : kind != oldKind && !(kind.isText() && oldKind.isText());
   }
 
   private void requireOptions() {

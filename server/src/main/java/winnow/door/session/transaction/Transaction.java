@@ -545,7 +545,11 @@ public final class Transaction {
     try {
       pipelined.awaitTurn();
       if (!copied.added().links().isEmpty() && session.variables().checksCopies()) {
-        Swaps.checkRefills(node.ledger().state(), copied.added().links().values());
+        LedgerState real = node.ledger().state();
+        Swaps.checkRefills(real, copied.added().links().values());
+        if (!real.sinks().isEmpty()) {
+          Swaps.checkSinks(real, changes.over(real).catalog(), copied.added().links().values());
+        }
       }
       if (changes.size() > 0) {
         changes.relyOn(premisesOfRows());
