@@ -43,7 +43,7 @@ The parser of bytes fails without a table, so this is the parser of characters.
 
 ## What it costs
 
-- Feeds into wide tables, and of long rows, take turns. At `256m` about 40 POSTs of JSON into 100 columns are read at once, and two into 1,500.
+- Feeds into wide tables, and of long rows, take turns. At `256m` about 90 POSTs of JSON into 100 columns are read at once, and three into 1,500.
 - A sender that stops can therefore make such feeds wait. It loses its statement after 5 s if they are stuck. Several that stop one after another cost 5 s each, and one that trickles keeps its memory.
 - JSON whose fields change their order from row to row is parsed as in the table's third line.
 - The new pool is 3% of the heap. It replaces memory that was not counted at all.

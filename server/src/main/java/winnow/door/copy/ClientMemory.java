@@ -39,6 +39,19 @@ public record ClientMemory(
         new MemoryPool(keptBytes));
   }
 
+  /**
+   * For one subscription, whose messages are in hand and must wait for no client. Its readers run
+   * only while it has its part of Kafka's share, which limits how many do.
+   */
+  public ClientMemory forMessages() {
+    return new ClientMemory(
+        waiting,
+        new MemoryPool(readers.capacityBytes()),
+        new MemoryPool(statements.capacityBytes()),
+        writing,
+        kept);
+  }
+
   /** Memory for a cursor with so long a text. */
   public MemoryPool.Claim keep(long bytes) {
     return keepForQuery(CURSOR_BYTES + bytes);

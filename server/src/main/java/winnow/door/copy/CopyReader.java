@@ -18,6 +18,7 @@ import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.base.value.Bytes;
 import winnow.base.value.Spans;
 import winnow.door.copy.Conversions.Bench;
 import winnow.door.copy.FileWatcher.HeaderForm;
@@ -32,7 +33,8 @@ public final class CopyReader implements Batches {
   /** A buffer that a long row has made larger than this goes after that row. */
   private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
-  private static final int BYTES_PER_COLUMN = 400;
+  private static final int STEPS_IN_LONG_ROW = 16;
+  private static final int BYTES_PER_COLUMN = 256;
 
   /** A long row is in the buffer, in its column and in its block. */
   private static final long COPIES_OF_ROW = 3;
@@ -54,6 +56,12 @@ public final class CopyReader implements Batches {
 
   /** The buffer's size while no row is longer than that. */
   private int usualCapacity = FIRST_BUFFER_BYTES;
+
+  /**
+   * How much more to read before the next look for a long row's end. It grows with each look in
+   * vain, as for a text of many lines, since each begins at the row's start.
+   */
+  private int leastStepBytes;
 
   private int start;
   private int end;
@@ -159,6 +167,7 @@ public final class CopyReader implements Batches {
         throw target.locate(malformed, lines.line(), null);
       }
       if (cells.rows > 0 || last) {
+        leastStepBytes = 0;
         if (cells.rows == 0 && watcher != null) {
           watcher.end();
         }
@@ -346,7 +355,8 @@ public final class CopyReader implements Batches {
 
   /**
    * Moves what is left to the front, and reads until the buffer is full or the input ends. A small
-   * buffer grows meanwhile, so that a short statement makes one batch.
+   * buffer grows meanwhile, so that a short statement makes one batch. One that a long row has
+   * enlarged is not filled beyond that row, whose memory others may be waiting for.
    */
   private void fill(long line) {
     if (end - start == capacity()) {
@@ -362,11 +372,22 @@ public final class CopyReader implements Batches {
     } else {
       moveInto(buffer == lent.peekLast() ? spareBuffer() : buffer);
     }
+    int kept = end;
     while (!last && (end < capacity() || grow())) {
       int count = source.read(buffer, end, capacity() - end);
       last = count < 0;
       end += Math.max(0, count);
+      if (isEnlarged() && count > 0 && end - kept >= leastStepBytes && mayEndRow(end - count)) {
+        leastStepBytes = Math.min(2 * leastStepBytes + FIRST_BUFFER_BYTES, end / STEPS_IN_LONG_ROW);
+        return;
+      }
     }
+  }
+
+  private boolean mayEndRow(int from) {
+    return isBinary()
+        || Bytes.indexOf(buffer, from, end, (byte) '\n') < end
+        || Bytes.indexOf(buffer, from, end, (byte) '\r') < end;
   }
 
   private byte[] spareBuffer() {

@@ -25,11 +25,13 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
   /** Above this, rows take turns among themselves, and leave the readers' pool to others. */
   private static final int LONG_ROW_BYTES = 256 << 10;
 
+  private static final int LITTLE_BYTES = 128 << 10;
   private static final long STUCK_MILLIS = 1_000;
   private static final long HEAP_WAIT_MILLIS = 10_000;
 
   private final MemoryPool spare;
   private final MemoryPool.Claim buffers;
+  private final MemoryPool.Claim borrowed;
   private final MemoryPool.Claim usual;
   private final MemoryPool.Claim oversized;
   private long stateBytes;
@@ -40,7 +42,8 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
   public ReaderMemory(ClientMemory memory) {
     spare = memory.waiting();
     buffers = spare.claim(UNCOUNTED_BUFFER_BYTES);
-    usual = memory.readers().claim(UNCOUNTED_BYTES);
+    borrowed = spare.claim(0);
+    usual = memory.readers().claim(0);
     oversized = memory.statements().claim(0);
   }
 
@@ -102,15 +105,30 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
    * across the pools.
    */
   private void settle() {
-    long bytes = stateBytes + chunkBytes + rowBytes;
+    long bytes = stateBytes + chunkBytes + rowBytes - UNCOUNTED_BYTES;
     long held = oversized.heldBytes();
-    if (chunkBytes + rowBytes <= LONG_ROW_BYTES && held == 0) {
-      usual.resize(bytes);
-    } else if (chunkBytes + rowBytes <= LONG_ROW_BYTES && usual.tryResize(bytes)) {
+    boolean isLong = chunkBytes + rowBytes > LONG_ROW_BYTES;
+    if (!isLong && takeAtOnce(bytes)) {
       oversized.close();
+    } else if (!isLong && held == 0) {
+      usual.resize(bytes - borrowed.heldBytes());
     } else {
-      growOversized(bytes - usual.heldBytes(), held);
+      growOversized(bytes - borrowed.heldBytes() - usual.heldBytes(), held);
     }
+  }
+
+  /**
+   * Spare memory comes first, of which wide tables leave half. A little also passes those who wait
+   * for much, who may be waiting for streams that do not end.
+   */
+  private boolean takeAtOnce(long bytes) {
+    boolean isLittle = bytes <= LITTLE_BYTES;
+    if (borrowed.tryResize(bytes, spare.capacityBytes() / (isLittle ? 1 : 2))) {
+      usual.close();
+      return true;
+    }
+    long rest = bytes - borrowed.heldBytes();
+    return (isLittle || usual.heldBytes() > 0) && usual.tryResize(rest);
   }
 
   /** A row that comes in small steps is claimed in large ones, which the heap can be asked for. */
@@ -177,6 +195,7 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
     chunkBytes = 0;
     rowBytes = 0;
     buffers.close();
+    borrowed.close();
     usual.close();
     oversized.close();
   }

@@ -42,7 +42,7 @@ final class MessageRows {
   /** The subscription has its passwords. */
   MessageRows(Subscription subscription, ClientMemory memory) {
     this.subscription = subscription;
-    this.memory = memory;
+    this.memory = memory.forMessages();
     mapping = subscription.mapping();
     csv = subscription.format().csvOptions();
     scanner = new RowScanner(csv);

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.Batches;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Field;
@@ -21,6 +22,7 @@ import winnow.door.copy.ByteSource;
 import winnow.door.copy.ClientMemory;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
+import winnow.door.copy.ReaderMemory;
 import winnow.door.copy.Target;
 
 /** A long row counts in full while its reader has it, and not afterwards. */
@@ -69,6 +71,41 @@ class LongRowsTest {
     String text = pattern.formatted("x".repeat(100_000));
     try (Batches reader = ofJson("{\"id\":1,\"doc\":\"" + text + "\"}")) {
       assertThatThrownBy(reader::next).hasMessageContaining("surrogate");
+    }
+  }
+
+  @Test
+  void aLongTextOfManyLinesThatComesInSmallPartsIsReadWhole() {
+    String text = "a line\n".repeat(500_000);
+    ByteSource all = source("1,\"" + text + "\"\n2,b\n");
+    ByteSource parts = (into, from, length) -> all.read(into, from, Math.min(length, 100));
+    CopyOptions csv = CopyOptions.of(Map.of("format", List.of("csv")));
+    List<String> found = new ArrayList<>();
+    try (Batches reader = new CopyReader(parts, TARGET, csv, ZoneOffset.UTC, memory)) {
+      reader.forEach(
+          batch -> {
+            for (int row = 0; row < batch.rows(); row++) {
+              found.add(((BytesColumn) batch.column(1)).string(row));
+            }
+          });
+    }
+    assertThat(found.equals(List.of(text, "b"))).isTrue();
+  }
+
+  @Test
+  void neitherALittleNorAMessageWaitsForWhatStreamsHold() {
+    try (MemoryPool.Claim wide = memory.readers().claim(0);
+        MemoryPool.Claim huge = memory.statements().claim(0);
+        ReaderMemory little = new ReaderMemory(memory);
+        ReaderMemory message = new ReaderMemory(memory.forMessages())) {
+      wide.resize(memory.readers().capacityBytes());
+      huge.resize(LONG_BYTES);
+      long before = memory.usedBytes();
+
+      little.holdState(100_000);
+      message.holdRow(LONG_BYTES);
+
+      assertThat(memory.usedBytes()).isGreaterThan(before);
     }
   }
 

@@ -39,7 +39,7 @@ class CountedRowsTest {
 
   @Test
   void aSenderThatStopsLosesAWideTablesMemoryToOneThatWaits() throws Exception {
-    try (LoneNode node = new LoneNode(folder, Map.of("client.memory", "2000000"), null);
+    try (LoneNode node = new LoneNode(folder, Map.of("client.memory", "1200000"), null);
         RawClient stopped = new RawClient(node.port()).logIn();
         RawClient feed = new RawClient(node.port()).logIn()) {
       assertThat(ask(feed, WIDE_TABLE)).isEqualTo("CZ");
@@ -56,6 +56,27 @@ class CountedRowsTest {
       assertThat(stopped.readUntil('Z')).isEqualTo("GE(53200)Z");
       assertThat(ask(stopped, "SET winnow.fresh = on; SELECT id FROM t")).isEqualTo("CTDCZ");
       assertThat(readers.usedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void aLongRowsMemoryGoesAsSoonAsTheRowIsWholeAlthoughItsCopyGoesOn() throws Exception {
+    try (LoneNode node = new LoneNode(folder, Map.of("client.memory", "8000000"), null);
+        RawClient stream = new RawClient(node.port()).logIn()) {
+      assertThat(ask(stream, "CREATE TABLE t (id int PRIMARY KEY, v text)")).isEqualTo("CZ");
+      MemoryPool longRows = node.sessions.memory().statements();
+      stream.send(message('Q', "COPY t FROM STDIN"), data("1\t" + "x".repeat(1_100_000)));
+      while (longRows.usedBytes() < 3_300_000) {
+        Thread.sleep(10);
+      }
+
+      stream.send(data("\n2\ty\n"));
+
+      while (longRows.usedBytes() > 0) {
+        Thread.sleep(10);
+      }
+      stream.send(message('c'));
+      assertThat(stream.readUntil('Z')).isEqualTo("GCZ");
     }
   }
 
