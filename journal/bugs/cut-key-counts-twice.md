@@ -10,7 +10,7 @@
 
 **What failed.** For HTTP, 20 keys of one length: random ids of up to nine digits met that in `OrdinaryBatchesTest`. And only a key that begins the one above: a tester (a model) stored a cut UUID after 999 whole ones.
 
-**The same elsewhere.** That tester also stored `2026-01-3` as 3 January, and a time that had lost its offset. A last time that is shorter than all others is refused too. A cut inside its fraction of a second still passes.
+**The same elsewhere.** That tester also stored `2026-01-3` as 3 January, and a time that had lost its offset. A last time that is shorter than all others is refused too, unless it ends with its zone, as Java writes `14:31Z` on the full minute. A cut inside its fraction of a second still passes.
 
 **Cost.** A feed that ends its lines with the key, and leaves out the last line end, is refused if just the last of 65 or more keys is short. For such ids that is one batch of 65 in about 8,000. A line end mends it for good.
 

@@ -198,6 +198,7 @@ class SameReadingTest {
           id,amount~Zq3vK8mP0aXw7Ld_tOTaL,5~Totalà-17,2~ -> 7.000
           id,amount,at~B1,2,2026-01-31 14:30:00.125~B2,5,2026-01-31 14:30:00 -> 7.000
           {'id':'B1','amount':'1.125','fee':13.700} -> 1.125
+          id,note,amount~ID,Note,~Id,note,7~ -> 7.000
           id,note,amount~TOTALENERGIES,Total return,5~ -> 5.000
           """)
   void anOrdinaryFileGivesTheSameRows(String text, String sum) throws Exception {
@@ -255,9 +256,10 @@ class SameReadingTest {
   @ParameterizedTest
   @CsvSource({"980", "'1.980,50'"})
   void rowsThatARequestLeavesOutStillCastDoubt(String other) throws Exception {
-    String text = "{'id':'A','amount':'1.250','note':'x'}~{'id':'B','amount':'%s','note':'y'}";
-    assertThat(post(newTable(COLUMNS), text.formatted(other), "?where=note=x"))
-        .contains("thousands separator");
+    String text =
+        "{'id':'A','amount':'1.250','note':'x'}~{'id':'B','amount':'%s','note':'y'}"
+            .formatted(other);
+    assertThat(post(newTable(COLUMNS), text, "?where=note=x")).contains("thousands separator");
   }
 
   @Test
@@ -290,6 +292,15 @@ class SameReadingTest {
     load(loaded, text);
     post(posted, text, "");
     assertThat(rows(loaded)).hasSize(30).isEqualTo(rows(source)).isEqualTo(rows(posted));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2026-01-31T14:31Z", "2026-01-31T14:31+01:00"})
+  void aShortLastTimeIsWholeIfItHasItsZone(String time) throws Exception {
+    String table = newTable("id text PRIMARY KEY, at timestamptz");
+    String text = "id,at~B1,2026-01-31T14:30:59+01:00~B2," + time;
+    assertThat(load(table, text)).contains("2 new");
+    assertThat(post(table, text, "")).doesNotContain("error");
   }
 
   @Test

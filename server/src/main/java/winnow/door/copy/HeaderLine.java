@@ -20,6 +20,10 @@ final class HeaderLine {
   private final UnaryOperator<String> columnFor;
 
   private final NameFilter columnNames;
+
+  /** How many names the header has. */
+  private final int width;
+
   private final Set<ByteBuffer> names;
 
   /** Of the row that was scanned last, and is not yet decoded. */
@@ -28,6 +32,8 @@ final class HeaderLine {
     this.table = table;
     columnNames = new NameFilter(table.fields().stream().map(Field::name));
     names = valuesOf(row, bytes);
+    int last = Math.min(row.values(), RowScanner.MAX_VALUES) - 1;
+    width = row.start(last) == row.end(last) ? last : last + 1;
   }
 
   /** Throws if a row that is not yet decoded could be a header. */
@@ -46,8 +52,8 @@ final class HeaderLine {
   }
 
   /**
-   * Whether each value names another column, or most do and the key is among those. A lone value
-   * may well do so by chance.
+   * Whether each value names another column, or all are words, most do and the key is among those.
+   * A lone value may well do so by chance.
    */
   private boolean namesSeveralColumns(RowScanner row, byte[] bytes) {
     if (row.values() < 2
@@ -60,7 +66,12 @@ final class HeaderLine {
       int quotes = row.isQuoted(at) && row.end(at) - row.start(at) > 1 ? 1 : 0;
       int from = row.start(at) + quotes;
       String name = new String(bytes, from, row.end(at) - quotes - from, UTF_8);
-      columns.add(table.indexOf(columnFor.apply(name)));
+      int column = table.indexOf(columnFor.apply(name));
+      boolean afterLastDelimiter = name.isEmpty() && at == row.values() - 1 && at >= width;
+      if (column < 0 && !afterLastDelimiter && name.chars().noneMatch(Character::isLetter)) {
+        return false;
+      }
+      columns.add(column);
     }
     columns.remove(-1);
     return columns.size() == row.values()

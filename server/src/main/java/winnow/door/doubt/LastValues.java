@@ -79,6 +79,11 @@ public final class LastValues {
     return length - (hasFraction ? endOfDigits(FRACTION_AT + 1) - FRACTION_AT : 0);
   }
 
+  /** Nothing follows Z or an offset with its minutes. */
+  private boolean endsWithZone() {
+    return new String(last, 0, kept(), UTF_8).matches(".*(?:Z|[-+]\\d\\d:\\d\\d)");
+  }
+
   private int endOfDigits(int from) {
     int at = from;
     while (at < kept() && last[at] >= '0' && last[at] <= '9') {
@@ -110,7 +115,7 @@ public final class LastValues {
   /** For a file that ends without a line end or a quote. Only numbers and times show a cut. */
   public void requireWhole(long line, Field field, char mark, String remedy) {
     Kind kind = field.type().kind();
-    if (kind.isTime() && shortestTime != NONE && timeLength() < shortestTime) {
+    if (kind.isTime() && shortestTime != NONE && timeLength() < shortestTime && !endsWithZone()) {
       throw cut(line, field, "is shorter than all others", remedy);
     }
     int fewest = mark == ',' ? fewestAfterComma : fewestAfterPoint;

@@ -154,7 +154,15 @@ final class OtherHeaders {
     return found.size() > 1
         && (found.size() >= named
             || (partial && 2L * found.size() >= named)
-            || (2L * found.size() > named && found.containsAll(key)));
+            || (2L * found.size() > named && found.containsAll(key) && hasOnlyWords(line)));
+  }
+
+  /** Whether it has a word wherever the header has one. */
+  private boolean hasOnlyWords(Line line) {
+    List<String> values = Headers.names(line);
+    return IntStream.range(0, Math.min(first.length, values.size()))
+        .allMatch(
+            cell -> first[cell] < 0 || values.get(cell).chars().anyMatch(Character::isLetter));
   }
 
   private boolean mayBeName(@Nullable String value) {
