@@ -141,7 +141,10 @@ final class ColdRead<T> implements Store {
 
   // Guarded by this.
   private final Map<FileId, CachedObject> pinned = new LinkedHashMap<>();
+
+  @SuppressWarnings("UndefinedEquals") // A request is itself alone, and their order has to repeat.
   private final Set<CompletableFuture<?>> awaited = new LinkedHashSet<>();
+
   private @Nullable WinnowException badBytes;
   private boolean hasMissed;
   private long askedBytes;
