@@ -98,6 +98,7 @@ class OrderlyStopTest {
           crew.start("restart", () -> cluster.winnow("cluster", "restart", "--dir=" + dir));
       long rows = 0;
       while (!restart.isDone()) {
+        crew.failIfAnyFailed();
         feed.execute("INSERT INTO t VALUES (" + rows++ + ")");
       }
       crew.await(List.of(restart));
