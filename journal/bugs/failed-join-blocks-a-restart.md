@@ -6,10 +6,8 @@
 
 **Cause.** A sole voter waits for every member, since its folder may be from before the others became voters.
 
-**Fix.** It asks joining members, and does not wait for them. A folder from just before their join would not wait either. Both learn of later voters from the voter record, or by listening.
+**Open. A fix was tried and undone** (f0026161). It asked joining members, and did not wait for them. But an image of the machine from when all others were joining would then serve an old history, where it waits today. That trades an outage for lost rows.
 
-**Not chosen.** Retiring a member that has long been joining leaves the wait until then. Binding the ports before the join covers only one way to fail.
+**Left to try.** The leader can retire a member that has long been joining, and a newcomer can bind its ports before it joins. Neither ends the wait in all cases.
 
-**Test.** `RestartTest.aSoleVoterDoesNotWait…`.
-
-**Cost.** An image of the whole machine, from when all other members were joining, now falls under [the limit on old images](../../docs/operating/tolerance.md#old-images-of-whole-machines).
+**Test.** `RestartTest.aSoleVoterDoesNotWait…`, which is expected to fail.

@@ -24,7 +24,6 @@ import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.SpareVoters;
 import winnow.cluster.raft.log.Incarnation;
 import winnow.cluster.raft.log.IncarnationFile;
@@ -192,17 +191,8 @@ public final class Surveyor {
     }
   }
 
-  /**
-   * The members but for those that are joining. If one of those has become a voter, the folder is
-   * as old as one from before its join, and learns that in the same ways.
-   */
-  private List<Integer> possibleVoters() {
-    List<Integer> joining = roster.cluster().joining().stream().map(Member::id).toList();
-    return roster.others().stream().filter(id -> !joining.contains(id)).toList();
-  }
-
   private boolean isListening() {
-    return alone && possibleVoters().isEmpty() && host.nowMillis() < listensUntilMillis;
+    return alone && roster.others().isEmpty() && host.nowMillis() < listensUntilMillis;
   }
 
   boolean isBusy() {
@@ -341,10 +331,7 @@ public final class Surveyor {
     }
     review(reviewed);
     Survey polled = reviewed.survey();
-    if (alone) {
-      polled.ask(roster.others());
-      polled.await(possibleVoters());
-    } else if (polled.lostOfPair().isPresent()) {
+    if (alone || polled.lostOfPair().isPresent()) {
       polled.await(roster.others());
     } else if (!polled.voters().pair().isEmpty()) {
       polled.ask(roster.others());

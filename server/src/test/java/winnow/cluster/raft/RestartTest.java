@@ -113,12 +113,14 @@ class RestartTest {
       TestNode founder = cluster.node(0);
       Member.Place never = TestNode.place(TestPorts.freeAddress(), "");
       founder.ledger().propose(new MemberCommand.Join(2, never, true)).join();
-      long version = write(founder, 1);
+      write(founder, 1);
       founder.stop();
 
       founder.start();
 
-      assertThat(version(founder)).isEqualTo(version);
+      await("service or a long wait", () -> founder.serves() || founder.giveUp().isNotable());
+      KnownBug.shows(
+          "the awaited", () -> assertThat(founder.awaited()).as("the awaited").isEmpty());
     }
   }
 
