@@ -291,13 +291,13 @@ class BucketBackupTest {
     }
     Files.createDirectory(dir.resolve("clone"));
     Folders.copy(dir.resolve("node-0"), dir.resolve("clone/node-0"));
-    // As on another machine, where it cannot see the folder that it came from.
-    Files.delete(dir.resolve("clone/node-0/ledger/home"));
     try (EmbeddedNode node = EmbeddedNode.start(dir, SETTINGS);
         Connection db = node.connect(0)) {
       insert(db, 10, 5);
       awaitCheckpoint(db);
     }
+    // As on another machine, where it cannot see the folder that it came from.
+    Files.move(dir.resolve("node-0"), dir.resolve("elsewhere"));
     try (EmbeddedNode clone = EmbeddedNode.start(dir.resolve("clone"), SETTINGS);
         Connection its = clone.connect(0)) {
       insert(its, 100, 50);
