@@ -73,9 +73,10 @@ record Successor(Table table, Table source) {
     }
     Kind kind = field.type().kind();
     Kind oldKind = old.type().kind();
-    return kind.isNumber() && oldKind.isNumber()
-        ? Doubles.tryParse(own) instanceof Double number && number.equals(Doubles.tryParse(wanted))
-        : kind != oldKind && !(kind.isText() && oldKind.isText());
+    if (kind.isNumber() && oldKind.isNumber()) {
+      return Objects.equals(Doubles.tryParse(own), Doubles.tryParse(wanted));
+    }
+    return kind != oldKind && !(kind.isText() && oldKind.isText());
   }
 
   private void requireOptions() {
