@@ -48,4 +48,15 @@ The parser of bytes fails without a table, so this is the parser of characters.
 - JSON whose fields change their order from row to row is parsed as in the table's third line.
 - The new pool is 3% of the heap. It replaces memory that was not counted at all.
 
+Ordinary rows of six columns are read as fast as before. These are three runs each, in turn, and the later build has other changes too. The machine was busy with other work, so the last two lines prove little either way.
+
+| | Before | After |
+|---|---|---|
+| The reader of JSON alone, ns a row, best of 150 rounds | 812, 846, 820 | 823, 809, 823 |
+| The reader of COPY alone | 101, 101, 102 | 101, 100, 102 |
+| A POST of 50,000 rows to a node of `2g`, median ms | 68, 62, 71 | 63, 91, 90 |
+| A COPY of as many | 19, 23, 22 | 20, 22, 27 |
+
+The first form of this design let [steady streams hold up others](bugs/steady-streams-hold-up-others.md).
+
 It is a net, and no proof: prices are estimates, and a library can allocate between two checks.
