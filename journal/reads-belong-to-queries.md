@@ -21,6 +21,10 @@ The table's rows were decided by reading the code, and only the chosen designs w
 
 ## What it costs
 
+On one node of `1g` with three cores, and a view of 500,000 groups, old and new ran alternately three times. A look-up took 679, 678 and 764 µs before, and 695, 700 and 674 after.
+A read of all groups took 23.6, 24.7 and 24.9 ms before, and 23.0, 26.7 and 24.0 after. The main job was not timed.
+When its coordinator was killed, a costly read ended on its keeper after 0.3 s.
+
 - A report whose statements time out one after another is no longer learnt. Three that run at once still are, so a rush is.
 - An aggregate that costs over 20 µs a row is never learnt, and such a view gets no slices from its sample.
 - A keeper that is short of cores, and busy with a costly read, is no longer overtaken by an idle one.
