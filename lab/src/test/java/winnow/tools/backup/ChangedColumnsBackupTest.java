@@ -85,6 +85,9 @@ class ChangedColumnsBackupTest {
       assertThatThrownBy(
               () -> execute(db, "ALTER TABLE u ALTER y SET DEFAULT 'a" + longest.substring(1)))
           .hasMessageContaining("a default");
+      assertThatThrownBy(
+              () -> execute(db, "CREATE TABLE v (id int PRIMARY KEY, c char(1025) DEFAULT 'a')"))
+          .hasMessageContaining("a default");
     }
   }
 

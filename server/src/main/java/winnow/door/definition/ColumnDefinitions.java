@@ -167,13 +167,12 @@ final class ColumnDefinitions {
     Column value =
         new CellReaders(field.type(), false, edit.session().variables().zone()).valueOf(constant);
     String text = ValueWriter.text(field.type(), ZoneOffset.UTC).string(value, 0);
-    text = field.type().kind() == Kind.CHAR ? CharMatcher.is(' ').trimTrailingFrom(text) : text;
-    // By the value, so that the stored text is taken again, as by the restore of one table.
+    // By the value with its padding, so that the stored text is taken again when it is restored.
     int size = field.type().kind() == Kind.BYTEA ? text.length() / 2 - 1 : text.length();
     if (size > MAX_DEFAULT_BYTES) {
       throw Target.tooLarge("a default", MAX_DEFAULT_BYTES);
     }
-    return text;
+    return field.type().kind() == Kind.CHAR ? CharMatcher.is(' ').trimTrailingFrom(text) : text;
   }
 
   private void change(Table table, ColumnCommand command) {

@@ -173,6 +173,25 @@ class SecurityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NOLOGIN", "VALID UNTIL '2020-01-01'"})
+  void andOnlyWhileItsRoleMayLogIn(String bar) throws SQLException {
+    run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE admin");
+    try (Connection earlier = node.connect("user=r&password=old")) {
+      var before = node.state();
+      run(admin, "ALTER ROLE r " + bar);
+      node.cutOff = true;
+      node.lagUntilRead(before);
+      try (Connection late = node.connect("user=r&password=old")) {
+        node.cutOff = false;
+
+        assertThatThrownBy(() -> run(late, "CREATE ROLE x")).isInstanceOf(SQLException.class);
+        run(earlier, "CREATE ROLE x");
+        refusedAndEnded(late, "SELECT 1");
+      }
+    }
+  }
+
   @Test
   void aDroppedRolesConnectionCannotGetBackIn() throws SQLException {
     run(admin, "CREATE ROLE r PASSWORD 'old' IN ROLE reader");

@@ -22,10 +22,19 @@ import winnow.door.session.role.Roles.Role;
  *
  * @param known the role that it has now
  * @param needsNoRole whether it may do anything, as a name that is no role may without passwords
- * @param onlyWith if not null, the role is its own only while it has this stored verifier
+ * @param onlyWith if not null, the role is its own only while it would have allowed this login
  */
 public record Access(
-    String user, @Nullable Role known, boolean needsNoRole, @Nullable String onlyWith) {
+    String user, @Nullable Role known, boolean needsNoRole, @Nullable Unconfirmed onlyWith) {
+  /** A login that was checked against a role which may have been outdated. */
+  record Unconfirmed(@Nullable String verifier, long wallMillis) {
+    boolean holdsFor(@Nullable StoredRole role) {
+      return role != null
+          && Objects.equals(verifier, role.verifier())
+          && SessionRole.refusal(role, wallMillis) == null;
+    }
+  }
+
   /** A property that only a {@link #shown} catalog has, if relations or roles are kept from it. */
   static final String PARTIAL = "shown/partly";
 
@@ -61,7 +70,7 @@ public record Access(
   }
 
   public boolean isProvenIn(Catalog catalog) {
-    return onlyWith == null || onlyWith.equals(Roles.storedVerifier(catalog, user));
+    return onlyWith == null || onlyWith.holdsFor(catalog.roles().get(user));
   }
 
   /** Whether listings may tell it of the role with this name. */

@@ -12,7 +12,7 @@ import winnow.cluster.ledger.catalog.Right;
  * @param proof what the password was checked against. It is null on a node without passwords, where
  *     a name that is no role may do anything.
  * @param unconfirmed whether the proof may be outdated, since no majority answered. The session
- *     then has rights only while that is its role's password.
+ *     then has rights only while that is its role's password, and the role may log in.
  */
 public record Login(String user, @Nullable Verifier proof, boolean unconfirmed) {
   public Login(String user, @Nullable Verifier proof) {

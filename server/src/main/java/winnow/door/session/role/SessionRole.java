@@ -1,5 +1,6 @@
 package winnow.door.session.role;
 
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
@@ -26,28 +27,32 @@ public final class SessionRole {
     }
     seen = state.catalog();
     Role role = Roles.find(seen, login.user());
-    if (role != null) {
-      requireMayLogIn(role.own(), wallMillis);
+    WinnowException refusal = role == null ? null : refusal(role.own(), wallMillis);
+    if (refusal != null) {
+      throw refusal;
     }
     access =
         new Access(
             login.user(),
             role,
             role == null && proof == null,
-            login.unconfirmed() ? Roles.storedVerifier(seen, login.user()) : null);
+            login.unconfirmed()
+                ? new Access.Unconfirmed(Roles.storedVerifier(seen, login.user()), wallMillis)
+                : null);
   }
 
   /** It comes after the password's check, so only one who knows that learns the reason. */
-  private static void requireMayLogIn(StoredRole role, long wallMillis) {
+  static @Nullable WinnowException refusal(StoredRole role, long wallMillis) {
     if (role.barred()) {
-      throw new WinnowException(
+      return new WinnowException(
           new SqlState("28000"), "role \"" + role.name() + "\" is not permitted to log in");
     } else if (role.validUntilMicros() != null && role.validUntilMicros() < wallMillis * 1000) {
-      throw new WinnowException(
+      return new WinnowException(
           SqlState.BAD_PASSWORD,
           "the password of role \"" + role.name() + "\" has expired",
           "An admin can move its VALID UNTIL.");
     }
+    return null;
   }
 
   public Access in(Catalog catalog) {
