@@ -14,6 +14,8 @@
 | `OrderlyStopTest` | It hung, past its own limit, in one crowded run. | A node stopped in order while it was another zone's turn, so the rolling restart failed. A failed job of a `Crew` is never done, and the feed waited for that. **Who sent the signal is not known.** Nothing in the test or the restart sends it to that node alone. Other programs ran on the machine, whose process ids were reused every few minutes. | The feed ends when the restart fails. That mends the hang only. |
 | `HarnessTest` | It found two files where it expected one, every time. | A sole voter had come to leave a link beside its note. | It asks only that the class's folder is used. |
 
+One failure of a full check was the product's, and came every time. Three tests of `WidenedTableTest` got `this node's heap is full` at `COMMIT`. A commit had begun to wait for room in the heap, and asked for the unpacked NULLs of new columns too, which are made a block at a time. It now asks only for the rows that it reads from its spool. No release had it.
+
 These races were found by reading, and were never seen to strike:
 
 | Test | Race | Fix |

@@ -196,7 +196,7 @@ final class RowCommit {
     tables.forEach((table, chunks) -> narrow.put(narrowed(table, chunks), chunks));
     MemoryPool.Claim memory = node.memory().writing().claim(0);
     try {
-      awaitRoom(memory, unheldBytes(narrow));
+      awaitRoom(memory, spooledBytes(narrow), addedBytes(narrow));
       grownBytes = 0;
       List<RowWrite.Part> parts = new ArrayList<>(more);
       // Only a write with changes is ever tried again, and needs its blocks back.
@@ -218,11 +218,12 @@ final class RowCommit {
    * Without a leader, each write keeps its room until its deadline. So one that has waited long for
    * room is then refused, or those behind it would wait for one deadline after another.
    */
-  private void awaitRoom(MemoryPool.Claim memory, long bytes) {
+  private void awaitRoom(MemoryPool.Claim memory, long spooledBytes, long addedBytes) {
     Stopwatch waited = Stopwatch.createStarted();
-    memory.resize(bytes);
-    if (bytes > 0) {
-      ReaderMemory.awaitHeap(bytes);
+    memory.resize(spooledBytes + addedBytes);
+    // The NULLs of new columns are never in the heap all at once, unless they are packed.
+    if (spooledBytes > 0) {
+      ReaderMemory.awaitHeap(spooledBytes);
     }
     if (waited.elapsed().toMillis() >= LONG_WAIT_MILLIS
         && node.ledger().leader() == Network.NOBODY) {
@@ -254,15 +255,25 @@ final class RowCommit {
     return addedBytes <= SMALL_BYTES ? table : table.asStoredWith(columns);
   }
 
-  /** What sending these chunks brings into the heap. */
-  private static long unheldBytes(Map<Table, List<Chunk>> tables) {
+  /** What sending these chunks reads into the heap. */
+  private static long spooledBytes(Map<Table, List<Chunk>> tables) {
+    long bytes = 0;
+    for (List<Chunk> chunks : tables.values()) {
+      for (Chunk chunk : chunks) {
+        for (Spool.Piece piece : chunk.spooled()) {
+          bytes += piece.length();
+        }
+      }
+    }
+    return bytes;
+  }
+
+  /** The NULLs of the columns that these chunks lack, before they are packed. */
+  private static long addedBytes(Map<Table, List<Chunk>> tables) {
     long bytes = 0;
     for (Map.Entry<Table, List<Chunk>> table : tables.entrySet()) {
       for (Chunk chunk : table.getValue()) {
         bytes += chunk.addedBytes(table.getKey());
-        for (Spool.Piece piece : chunk.spooled()) {
-          bytes += piece.length();
-        }
       }
     }
     return bytes;
