@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.host.Network;
+import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.lab.cluster.KeptViews;
 import winnow.lab.cluster.Pause;
@@ -35,6 +36,7 @@ class SlowKeeperTest {
 
   private final List<String> refusals = new CopyOnWriteArrayList<>();
   private volatile Predicate<Fragment> isPutOff = _ -> false;
+  private volatile boolean lacksMemory;
   private EmbeddedNode node;
   private Connection db;
 
@@ -62,6 +64,10 @@ class SlowKeeperTest {
         (_, method, arguments) -> {
           Object request = method.getName().equals("call") ? arguments[1] : null;
           if (request instanceof ScanRequest scan && isPutOff.test(scan.fragment())) {
+            if (lacksMemory) {
+              return CompletableFuture.failedFuture(
+                  new WinnowException(SqlState.OUT_OF_MEMORY, "no memory"));
+            }
             putOff.merge(scan.read(), 1, Integer::sum);
             return CompletableFuture.failedFuture(SlowReads.noPlace());
           }
@@ -104,6 +110,23 @@ class SlowKeeperTest {
       Pause.millis(20);
     }
     assertThat(putOff).hasSize(1);
+  }
+
+  @Test
+  void stepsThatFoundNoMemoryAreTriedOneByOne() throws SQLException {
+    lacksMemory = true;
+    isPutOff = Fragment::isTakenWhole;
+    declareSix();
+    while (number(db, "SELECT count(*) FROM sys.materialized_views WHERE error = '53200'") < 6) {
+      Pause.millis(20);
+    }
+    lacksMemory = false;
+    while (putOff.values().stream().noneMatch(times -> times > 50)) {
+      Pause.millis(20);
+    }
+    assertThat(putOff).hasSize(1);
+    isPutOff = _ -> false;
+    KeptViews.await(db, 6);
   }
 
   private void declareSix() throws SQLException {

@@ -57,6 +57,10 @@ final class KeeperSteps {
   private final Places builds;
   private final Places catchUps;
   private final Places awaited;
+
+  /** Steps that found no memory are tried one by one, since each may hold what another needs. */
+  private final Places cramped;
+
   private final Counter sharedSteps;
   private final Counter longSteps;
 
@@ -72,6 +76,7 @@ final class KeeperSteps {
     builds = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
     catchUps = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
     awaited = new Places(AWAITED_AT_ONCE, _ -> keeper.loop());
+    cramped = new Places(1, _ -> keeper.loop());
     sharedSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "shared");
     longSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "long");
     keeper.ledger().replica().subscribe(Runnable::run, this::noteWatermark);
@@ -269,7 +274,7 @@ final class KeeperSteps {
     longSteps.increment();
     boolean isRead = slice.isLive() && slice.startsRight(state(), state().watermark());
     Places places = isRead ? awaited : slice.isNear(state().watermark()) ? catchUps : builds;
-    return places
+    return (SqlState.OUT_OF_MEMORY.equals(slice.error()) ? cramped : places)
         .run(() -> computeNext(slice, isRead, maySpread))
         .handleAsync((_, failure) -> endAlone(slice, failure), keeper.loop());
   }
