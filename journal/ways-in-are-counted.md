@@ -27,6 +27,7 @@ A spooled INSERT takes those two in the other order.
 | Readers ask the heap as queries and chores do, leaving a tenth spare | The long values of `CrowdedNodeTest` took 177 s. A reader with half a row and the scrubber each waited for the other, 10 s at a time. |
 | Readers may use that tenth | 86 s. The waits were still there, with 71 MB live. |
 | And no loop keeps its last batch | Kept: 21 s. A heap dump showed 26 MB in batches that only local variables held, while their readers waited for the next. `Batches.forEach` has no such variable. |
+| A commit asks the heap for its whole claim | Three cases of `WidenedTableTest` were refused. The claim prices new columns' NULLs unpacked, at hundreds of megabytes that are never held together. It now asks only for what it reads from its spool. |
 | One admission for the largest row, before a long row begins | Not built. A row's length is not known in advance, so every row over a megabyte would need 30 MB free, which a busy small node never has. |
 | Keeping a long row's claim until its statement ends | Not built. One such row in a long COPY would keep all others waiting. The buffer shrinks instead. |
 
