@@ -9,6 +9,8 @@
 **Fix.** Without room on disk, runs are merged in memory. The last sixteenth of the memory is for merges alone, and a merge's rows may use it as far as they replace others. Small runs are merged at once when they are many.
 Merges and steps have a pause each after a failure, and both end when the disk has room again. A slice whose merges fail takes no more than 64 runs. A view that fails for a minute raises an alarm.
 
+**What is left.** Steps can still outrun merges. A tester (a model) had 500 views on `256m` beside 1,000 rows a second, and most showed `53200` at 13 of 16 looks. No alarm came, probably since each success ends the minute. Longer steps while runs are many were not tried.
+
 **Cost.** A node with hundreds of views merges more often. While the disk is low nothing new is durable, so a restart has more rows to read.
 
 **Test.** `RunStackTest.runsStayFew…` and `mergesFreeAMemory…`, `ViewAlarmsTest`.
