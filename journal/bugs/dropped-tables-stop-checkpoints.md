@@ -10,6 +10,9 @@
 
 Two other ways were weighed. Leaving the dropped table out gives a checkpoint that never was: rows that were copied from it after the cut would be in neither table, and a swapped table would be missing. Uploading the newest tables first only narrows the gap.
 
+**The fix first saved resends as winners.** A cut lies ahead of the watermark, and a table that was dropped in between was kept without its last verdicts. A tester saw that in 22 of 153 drops beside feeds, and a restore then had six times the sum.
+Such a try now fails, and the next is cut after the drop.
+
 **Cost.** With a storage, `DROP TABLE` frees the disk up to a checkpoint's interval later.
 
-**Test.** `BackupOfDroppedTablesTest.aTableThatIsDropped…`.
+**Test.** `BackupOfDroppedTablesTest.aTableThatIsDropped…` and `resendsThatHadNoVerdict…`.

@@ -12,3 +12,5 @@ The manual now says in one place what only the old prefix has, and to check the 
 **Cost.** One more request of one byte for each new object.
 
 **Test.** `ColdRowsTest.aMoveCopiesAgain…`.
+
+A tester of the fix found that one failed request among those checks ended the try, so that a store which fails one request in ten never let a move of 1,000 segments end. Each check now gets five tries, as an upload does. Only the tester's script shows that.

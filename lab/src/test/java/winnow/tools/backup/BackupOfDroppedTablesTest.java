@@ -8,9 +8,12 @@ import static winnow.tools.backup.S3Server.awaitCheckpoint;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +79,44 @@ class BackupOfDroppedTablesTest {
         server.restore("p", "--checkpoint=1", "--url=" + fresh.endpoints().url());
         assertThat(rows(db, DIGEST)).isEqualTo(digest);
       }
+    }
+  }
+
+  /** Some of the drops come between a checkpoint's cut and the verdicts on its last rows. */
+  @Test
+  void resendsThatHadNoVerdictAtTheDropAreNotSavedAsWinners() throws Exception {
+    try (S3Server server = S3Server.start(dir);
+        EmbeddedNode node = EmbeddedNode.start(dir, "storage.checkpointMillis=20");
+        Connection db = node.connect(0)) {
+      execute(db, server.setting("p", ""));
+      awaitCheckpoint(db);
+      for (int round = 0; round < 80; round++) {
+        String table = "fed" + round;
+        String resend = "INSERT INTO " + table + " SELECT i % 900 FROM generate_series(1, 10000) i";
+        execute(db, "CREATE TABLE " + table + " (id int PRIMARY KEY)");
+        execute(db, resend);
+        try (ExecutorService feeds = Executors.newVirtualThreadPerTaskExecutor()) {
+          for (int feed = 0; feed < 6; feed++) {
+            feeds.execute(() -> sendUntilRefused(node, resend));
+          }
+          Pause.millis(20 + round);
+          execute(db, "DROP TABLE " + table);
+        }
+      }
+      awaitCheckpoint(db);
+
+      assertThat(server.restore("p", "--check").lines().filter(line -> line.contains(" winners")))
+          .allMatch(line -> line.matches(".*: (0|900) winners.*"));
+    }
+  }
+
+  private static void sendUntilRefused(EmbeddedNode node, String insert) {
+    try (Connection feed = node.connect(0)) {
+      while (true) {
+        execute(feed, insert);
+      }
+    } catch (SQLException _) {
+      // Its table has been dropped.
     }
   }
 

@@ -77,11 +77,22 @@ record BucketScrub(
         added,
         piece ->
             unlessLost(
-                () -> check(piece, false),
+                () -> checkSize(piece, PieceUploads.MOST_FAILURES),
                 () -> {
                   context.savedSegments().clear();
                   throw HashedObjects.missingOrDamaged(piece.name());
                 }));
+  }
+
+  /** Among thousands of requests some fail, and a try that ended for each would never finish. */
+  private CompletableFuture<Boolean> checkSize(Piece piece, int tries) {
+    return check(piece, false)
+        .exceptionallyComposeAsync(
+            failure ->
+                tries > 1 && WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)
+                    ? checkSize(piece, tries - 1)
+                    : CompletableFuture.failedFuture(failure),
+            context.loop());
   }
 
   private CompletableFuture<ItemPage> page(StoredCheckpoint before) {

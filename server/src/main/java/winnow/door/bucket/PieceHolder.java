@@ -305,7 +305,11 @@ final class PieceHolder {
   }
 
   private Copy stretch(LedgerState state, long table, long extent, int from, int to) {
-    LedgerState having = state.with(latest(state, table).extents());
+    Remains known = latest(state, table);
+    if (!known.hasJudged(extent, to)) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "a table was dropped before it was judged");
+    }
+    LedgerState having = state.with(known.extents());
     return new LogStretch(store.open(having, table, extent), from, to);
   }
 
@@ -315,7 +319,8 @@ final class PieceHolder {
     Remains found =
         table == null
             ? store.dropped().find(id)
-            : new Remains(table, state.catalog().floorOf(id).freed(), state.extents());
+            : new Remains(
+                table, state.catalog().floorOf(id).freed(), state.extents(), state.watermark());
     if (found == null) {
       throw new WinnowException(SqlState.UNAVAILABLE, "a table was dropped before it was uploaded");
     }

@@ -27,7 +27,7 @@ import winnow.door.bucket.SavedItem.Piece;
  */
 final class PieceUploads {
   private static final int MOST_AT_ONCE = 256;
-  private static final int MOST_FAILURES = 5;
+  static final int MOST_FAILURES = 5;
   private static final long CALL_MILLIS = 5 * PieceHolder.ANSWER_MILLIS;
   private static final long TASK_MILLIS = 600_000;
 

@@ -30,8 +30,15 @@ public final class DroppedTables {
    *
    * @param freed the number below which its rows had been freed
    * @param extents has at least its own, but for those in its archive
+   * @param watermark below which those know their losers
    */
-  public record Remains(Table table, long freed, Extents extents) {}
+  public record Remains(Table table, long freed, Extents extents, long watermark) {
+    /** Whether the first so many rows of an extent had their verdicts. */
+    public boolean hasJudged(long extent, int rows) {
+      Extent log = extents.unfrozen().get(extent);
+      return log == null || log.seqs().rowsBelow(watermark) >= rows;
+    }
+  }
 
   private record Drop(Remains remains, long millis) {}
 
@@ -97,7 +104,8 @@ public final class DroppedTables {
     }
     var own = new Extents(logs, Map.of(table.id(), before.extents().frozenOf(table.id())));
     long freed = before.catalog().floorOf(table.id()).freed();
-    drops.put(table.id(), new Drop(new Remains(table, freed, own), host.nowMillis()));
+    drops.put(
+        table.id(), new Drop(new Remains(table, freed, own, before.watermark()), host.nowMillis()));
     if (drops.size() > MOST_TABLES) {
       drops.pollFirstEntry();
     }
