@@ -64,6 +64,7 @@ class KeepersTest {
       long floor = declare(db, "latest.t");
       KeptViews.await(db, 1);
       List<Path> made = files(cluster);
+      assertThat(made).isNotEmpty();
       execute(db, "INSERT INTO t VALUES (1, 1, 7, 1); ALTER TABLE t EXPIRE BEFORE " + floor);
       assertThat(rows(db, TOTALS)).containsExactly("50000|190001");
       assertThat(KeptViews.answer(db, TOTALS)).isTrue();

@@ -12,9 +12,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.lab.cluster.KeptViews;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
@@ -26,40 +27,45 @@ class KeeperRaceTest {
   private static final int NODES = 5;
   private static final int GROUPS = 400_000;
   private static final Duration PROMPT = Duration.ofSeconds(2);
+  private static final Duration ELECTION = Duration.ofSeconds(5);
   private static final String REPORT = "SELECT count(*), sum(amount) FROM t WHERE account = 7";
   private static final String VIEW =
       "CREATE MATERIALIZED VIEW p AS SELECT account, count(*), sum(amount) FROM t GROUP BY 1";
   private static final String KEEPERS = "(SELECT node FROM sys.materialized_views)";
 
-  @Test
-  void anotherKeeperAnswersWhenOneIsPausedOrKilled(@TempDir Path dir) throws Exception {
+  /** Each query asks the ledger's leader, so the stop of a keeper that leads costs an election. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherKeeperAnswersWhenOneIsPausedOrKilled(boolean leads, @TempDir Path dir)
+      throws Exception {
+    Duration limit = leads ? ELECTION.plus(PROMPT) : PROMPT;
     try (ProcessCluster cluster = ProcessCluster.start(dir, NODES)) {
-      fill(cluster);
+      fill(cluster, leads);
       try (Connection db = cluster.connect(reader(cluster))) {
         List<String> ids = rows(db, "SELECT id FROM sys.nodes ORDER BY length(sql), sql");
         execute(db, "BEGIN; DECLARE c CURSOR FOR SELECT account FROM p");
         int paused = keeperOf(ids, db);
         Set<String> seen = new HashSet<>(rows(db, "FETCH 10 FROM c"));
         cluster.pause(paused);
-        assertThat(promptly(db, REPORT)).containsExactly("2|6");
+        assertThat(within(limit, db, REPORT)).containsExactly("2|6");
         int killed = keeperOf(ids, db);
         assertThat(killed).isNotEqualTo(paused);
         for (int fetched = 0; fetched < GROUPS; fetched += 10_000) {
-          assertThat(promptly(db, "FETCH 10000 FROM c")).allMatch(seen::add);
+          assertThat(within(limit, db, "FETCH 10000 FROM c")).allMatch(seen::add);
         }
         assertThat(seen.size()).isEqualTo(GROUPS);
 
         cluster.resume(paused);
         cluster.kill(killed);
-        assertThat(promptly(db, REPORT)).containsExactly("2|6");
+        assertThat(within(limit, db, REPORT)).containsExactly("2|6");
         assertThat(keeperOf(ids, db)).isNotEqualTo(killed);
       }
     }
   }
 
-  private static void fill(ProcessCluster cluster) throws SQLException {
+  private static void fill(ProcessCluster cluster, boolean leads) throws SQLException {
     try (Connection db = cluster.connect(0)) {
-      createTableThatTheLeaderDoesNotKeep(db);
+      createTable(db, leads);
       execute(
           db,
           "INSERT INTO t SELECT i, i %% %d, 3 FROM generate_series(1, %<d + 10) i"
@@ -70,11 +76,11 @@ class KeeperRaceTest {
   }
 
   /**
-   * Each query asks the ledger's leader, so the stop of a keeper that leads would time an election.
-   * A view's keepers follow from the id of its table.
+   * One whose view has the leader for its first keeper, or else for none. The keepers follow from
+   * the table's id.
    */
-  private static void createTableThatTheLeaderDoesNotKeep(Connection db) throws SQLException {
-    boolean leaderKeeps;
+  private static void createTable(Connection db, boolean leads) throws SQLException {
+    boolean fits;
     do {
       execute(db, "DROP TABLE IF EXISTS t");
       execute(db, "CREATE TABLE t (id int PRIMARY KEY, account int, amount int)");
@@ -82,18 +88,20 @@ class KeeperRaceTest {
       while (rows(db, KEEPERS).size() < 3) {
         Pause.millis(50);
       }
-      leaderKeeps =
-          !rows(db, "SELECT id FROM sys.nodes WHERE leader AND id IN " + KEEPERS).isEmpty();
+      String leader = rows(db, "SELECT id FROM sys.nodes WHERE leader").getFirst();
+      fits =
+          leads
+              ? rows(db, "EXPLAIN ANALYZE TABLE p").toString().contains("groups on node " + leader)
+              : !rows(db, KEEPERS).contains(leader);
       execute(db, "DROP MATERIALIZED VIEW p");
-    } while (leaderKeeps);
+    } while (!fits);
   }
 
-  /** The place of the node that neither keeps nor leads. */
+  /** The place of a node that neither keeps nor leads. */
   private static int reader(ProcessCluster cluster) throws SQLException {
     try (Connection db = cluster.connect(0)) {
       List<String> others =
           rows(db, "SELECT sql FROM sys.nodes WHERE NOT leader AND id NOT IN " + KEEPERS);
-      assertThat(others).hasSize(1);
       return cluster.endpoints().hosts().indexOf(others.getFirst());
     }
   }
@@ -107,10 +115,11 @@ class KeeperRaceTest {
     return ids.indexOf(id);
   }
 
-  private static List<String> promptly(Connection db, String sql) throws SQLException {
+  private static List<String> within(Duration limit, Connection db, String sql)
+      throws SQLException {
     long start = System.nanoTime();
     List<String> answer = rows(db, sql);
-    assertThat(Duration.ofNanos(System.nanoTime() - start)).as(sql).isLessThan(PROMPT);
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).as(sql).isLessThan(limit);
     return answer;
   }
 }
