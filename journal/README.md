@@ -32,6 +32,8 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [Deleting level 1](level-1.md)
 - [What the code assumes of its libraries, and which defaults were unsafe](checked-assumptions.md)
 - [Four known faults of the JDK and the libraries](library-faults.md)
+- [Two builds that both called themselves level 3](level-4.md)
+- [Another attempt at the stated limits](stated-limits.md)
 
 ## Writing rows
 
@@ -58,6 +60,8 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [Making log blocks early, and packing them](packing-logs.md)
 - [Late rows no longer widen a segment's times](late-rows.md)
 - [Direct memory on the links](direct-memory.md)
+- [What bounds each queue and retry](queues-and-retries.md)
+- [Every way in is counted](ways-in-are-counted.md)
 
 ## Storage
 
@@ -131,6 +135,7 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [Views and rights](views-and-rights.md)
 - [A catalog query lists only the tables that it asks about](catalog-queries.md)
 - [Unread rows wait on disk](unread-answers.md)
+- [A read of groups is a part of its query](reads-belong-to-queries.md)
 
 ## Files, backups and other ways in
 
@@ -147,6 +152,8 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [RETURNING, and what more tools needed](returning-and-tools.md)
 - [Constants and deletions in a map, and logins that end](deletions-and-logins.md)
 - [Every way in, on other tables](ways-in.md)
+- [Totals: a word in the key, and no sums over HTTP](totals-by-a-word.md)
+- [Files as people and programs save them](variants-of-files.md)
 
 ## Large clusters
 
@@ -173,6 +180,7 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [The promise check](promise-check.md)
 - [The promise check: changes of voters, crashes and times](promise-check-of-voter-changes.md)
 - [The promises of 0.8.0, checked against recorded clients](release-0.8.0-promises.md)
+- [Tests get the cores that their limits assume](steady-checks.md)
 
 ## Benchmarks
 

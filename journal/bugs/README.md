@@ -58,7 +58,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | E6 | [A view of `latest` that is behind is slower than its query](view-far-behind.md) | Mended | |
 | E6 | [A restart waited for a node or an address that had left](restart-waits-for-the-departed.md) | Mended in part | A former `--join` address. Tried and failed. |
 | E6 | [A healthy majority may not serve](majority-does-not-serve.md)<br>[Peers that stop reading use up a small node's direct memory](stalled-peers-fill-direct-memory.md) | Tried and failed | The attempts are from before 0.6.0. |
-| E6 | [A row that balances those above it is refused as a subtotal](balancing-row-taken-for-a-subtotal.md) | Shown to have no fix | |
+| E6 | [A row that balances those above it is refused as a subtotal](balancing-row-taken-for-a-subtotal.md) | Mended | |
 | E6 | [Rows of 8 MB filled the heap of a small node](huge-rows-fill-heap.md)<br>[CASE did not guard a derived table or a view inside a subquery](case-and-derived-tables.md)<br>[A lazy regular expression tried every end](lazy-regex-slow.md)<br>[A group that repeats thousands of times in one match is refused](regex-rounds-fill-the-stack.md)<br>[Catalog queries with arrays that 0.4.0 answered were refused](catalog-arrays-refused.md) | Not reached | The rests that 0.6.0 listed |
 | E6 | [The ledger kept every dropped name for ever](freed-names-pile-up.md) | Mended | |
 | E7 | [What became of the manual's caveats](../caveats.md)<br>[Heavy queries were refused with `53000`, where they should wait](heavy-queries-refused.md)<br>[Loads that overlapped kept a closing, rename or drop waiting for ever](overlapping-loads-starve-a-closing.md) | Mended | |
@@ -206,8 +206,68 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | B5 | [A record of a superseded row was served after a bit of it had flipped](spoiled-supersession-is-served.md) | Mended | |
 | New | [A move back to an earlier store put cold rows out of reach](move-back-strands-cold-rows.md) | Mended | |
 | New | [An upgrade rejected old entries, and deleted their logs](released-fields-waited-for-a-level.md) | Mended | No release had it. |
-| New | [A following job fell far behind on overloaded cores](late-rows-on-four-cores.md) | Mended | R1 is still slower there than in 0.7.0. |
+| New | [A following job fell far behind on overloaded cores](late-rows-on-four-cores.md) | In part | The worst lag remains, and R1 is still slower there than in 0.7.0. |
 | New | [A dropped column's values came back in Iceberg, under another name](lake-field-id-given-again.md) | Mended | No release had it. |
 | New | [After a restore, an Iceberg table got keys twice](lake-duplicates-after-restore.md) | Mended | No release had it. |
+| New | [A backup to `user@host:dir` went to a local folder, and let rows expire](backup-to-a-remote-path.md) | Mended | |
+| New | [Base64 was stored as digits after a restart, and one bad message had good ones rejected](base64-needs-proof-of-digits.md) | Mended | |
+| New | [One broken download made the cluster forget a damaged object, and unsaved rows then expired](broken-download-clears-a-loss.md) | Mended | |
+| New | [`restore --check` counted a dropped table's bare keys as rows](check-counts-bare-keys.md) | Mended | |
+| New | [Reports over cold rows ended a small node](cold-reads-fill-the-heap.md) | Mended | |
+| New | [A sole voter's folder from 0.7.0 and its copy both served](copy-of-an-upgraded-folder.md) | Mended | After reboots, only `mark-moved` joins the two. |
+| New | [A file that was cut inside its last key loaded, and its trade then counted twice](cut-key-counts-twice.md) | Mended | |
+| New | [A map with `$deleted` and `payload.after.id` was accepted, and then refused every row](deleted-with-payload.md) | Mended | |
+| New | [A dropped column took another's field, and had messages rejected for its values](dropped-column-in-messages.md) | Mended | |
+| New | [A job that dropped its staging tables stopped all checkpoints](dropped-tables-stop-checkpoints.md) | Mended | |
+| New | [An image from before the cluster grew elected itself, and stopped the cluster](early-image-stops-the-cluster.md) | Mended | Unless it is cut off, and has no `--join`. |
+| New | [An expiry of no rows refused reports for good](empty-expiry-refuses-reports.md) | Mended | |
+| New | [After a newcomer had failed to start, a sole voter did not come back from a restart](failed-join-blocks-a-restart.md) | Open | A fix was undone, since it could lose rows. |
+| New | [A newcomer that failed to start made one lost node pass for an outage](failed-join-delays-repair.md) | Mended | |
+| New | [Ordinary feeds ended a small node](feeds-fill-the-heap.md) | Mended | |
+| New | [A field inside a null got its column's default](field-inside-null-gets-default.md) | Mended | |
+| New | [`FINALIZE` during a restore took old rows for new](finalize-during-a-restore.md) | Mended | |
+| New | [The start of a flood was taken for faults, which added to it](flood-is-taken-for-faults.md) | Mended | |
+| New | [Jobs on `excluded.*` and `keys.*`, and jobs that count from the first row, were not checked](followers-exempt-from-the-check.md) | Mended | |
+| New | [HTTP refused ordinary batches as totals](http-refuses-ordinary-batches.md) | Mended | |
+| New | [After one row on which a view fails, `count(*)` of its table hung](keeper-race-never-ends.md) | Mended | |
+| New | [Reports that had timed out went on running on all keepers](keepers-outlive-statements.md) | Mended | |
+| New | [Reports that timed out started learning, which no limit stopped](learning-escapes-timeout.md) | Mended | Three that run at once and then time out still teach. |
+| New | [A default that had been accepted made `restore --table` fail](long-default-blocks-a-restore.md) | Mended | |
+| New | [After `mark-moved`, neither folder started](mark-stops-its-own-copy.md) | Mended | |
+| New | [A move ended on a prefix that had none of the cold rows](move-trusts-failed-tries.md) | Mended | |
+| New | [New keys during a move left cold rows out of reach](new-keys-during-a-move.md) | Mended | |
+| New | [`load --key` ignored the options for reading](new-table-ignores-options.md) | Mended | |
+| New | [A barred role got a lasting connection through a cut-off node](nologin-through-a-cut-off-node.md) | Mended | |
+| New | [An old table that answered at a backup's watermark was refused there after its restore](old-table-at-a-backups-watermark.md) | Mended | |
+| New | [A damaged Parquet file loaded with other amounts](parquet-damage-loads.md) | Mended | |
+| New | [A pipelining feed escaped an acknowledged `SET DEFAULT` or `DROP COLUMN`](pipeline-escapes-a-column-change.md) | Mended | |
+| New | [Projections told a role of the rows that its view hides](projections-tell-of-hidden-rows.md) | Mended | |
+| New | [Messages were rejected for a registry's rule that touches nothing, or a schema that need not be read](registry-rule-touches-nothing.md) | Mended | |
+| New | [A whole restore locked its own role out](restore-locks-itself-out.md) | Mended | |
+| New | [A restored view was taken for a learnt projection](restored-view-taken-for-learnt.md) | Mended | |
+| New | [A voter that was resumed from saved memory took itself for current](resumed-voter-takes-itself-for-current.md) | In part | Short gaps go unnoticed. |
+| New | [A second header was stored, and the rows below it got swapped columns](second-header-spelled-otherwise.md) | Mended | |
+| New | [Sinks lost rows at a swap, and repeated a table once Kafka had forgotten their position](sinks-lose-rows-at-a-swap.md) | In part | Rows that were fed to the copy are left out. |
+| New | [With slow disk reads, a closing ended every node that took small statements](slow-reads-end-a-writer.md) | Mended | |
+| New | [A slow store was taken for a silent one](slow-store-taken-for-silent.md) | Mended | |
+| New | [Spoiled maxima let resends win on a lone node](spoiled-maxima-on-a-lone-node.md) | Mended | |
+| New | [A statement ran twice if a column was added meanwhile](statement-runs-twice.md) | Mended | |
+| New | [Clients that read slowly but steadily were dropped](steady-readers-are-dropped.md) | Mended | |
+| New | [Once readers were counted, steady streams held up other feeds](steady-streams-hold-up-others.md) | Mended | |
+| New | [Subtotals were stored as trades](subtotals-are-stored.md) | Mended | |
+| New | [A catch-up after `DROP COLUMN` shifted amounts, and a swap lost defaults](swap-after-changed-columns.md) | Mended | |
+| New | [A swap dropped the options that give a table's rows their meaning](swap-drops-options.md) | Mended | |
+| New | [Tests that failed by chance](tests-that-failed-by-chance.md) | Mended | |
+| New | [`13.700` was stored as 13.70 in a column of two decimals](thousands-for-two-decimals.md) | Mended | |
+| New | [A read of a view waited for memory that it held itself](view-read-waits-for-itself.md) | Mended | |
+| New | [A view made some reports slower than their scans](view-slows-reports.md) | Mended | The first readers of a slow step still wait up to 10 s. |
+| New | [A view was unused in other time zones, and never made in a new cluster](view-unused-in-other-zones.md) | Mended | |
+| New | [Minutes of low disk ended a node's views for good](views-dead-after-low-disk.md) | Mended | |
+| New | [Materialized views took a node past 4,096 open files](views-exhaust-files.md) | Mended | |
+| New | [Two dozen views that caught up at once filled a small heap](views-fill-small-heap.md) | Mended | |
+| New | [Scans that waited for wide cold rows ended a small node](waiting-cold-reads-fill-the-heap.md) | Mended | |
+| New | [`--where` switched off two checks](where-hides-doubts.md) | Mended | |
+| New | [An Iceberg sink of wide rows ended one node after another, and one of huge rows stalled](wide-lake-sink-ends-nodes.md) | Mended | |
+| New | [One wide report over a view ended up to all nodes](wide-report-ends-keepers.md) | Mended | |
 
 Seen once and unexplained: [a slow survey after a power loss](slow-survey-after-power-loss.md).

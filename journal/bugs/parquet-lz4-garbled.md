@@ -8,7 +8,7 @@ Others were refused. `LZ4_RAW`, as DuckDB and newer Arrow write it, was not affe
 **Cause.** The Parquet library takes a block whose packed length equals its plain length for one that is stored plain. Hadoop's frames have no such blocks. Dictionaries of a few
 values often pack to their own length, and the page's checksum covers only the packed bytes.
 
-**Fix.** `ParquetLz4` unpacks that codec. It also reads pages of several blocks, which the library refused. The library has no setting for a codec, so a private field is set.
+**Fix.** `ParquetCodec` unpacks that codec. It also reads pages of several blocks, which the library refused. The library has no setting for a codec, so a private field is set.
 
 **Not chosen.** Refusing the codec would break what the manual promises. Changing the bytes on their way to the library fails its checksums. No later release of it was at hand.
 
