@@ -175,6 +175,7 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 ## Tests
 
 - [Where the time of the checks goes](check-time.md)
+- [What seven testers found in 0.8.0, and the leads that are left](testers-of-0.8.0.md)
 - [The simulation](simulation.md)
 - [A newcomer's trial of the manual](newcomers-trial.md)
 - [The promise check](promise-check.md)
