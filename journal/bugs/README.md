@@ -220,7 +220,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A dropped column took another's field, and had messages rejected for its values](dropped-column-in-messages.md) | Mended | |
 | New | [A job that dropped its staging tables stopped all checkpoints](dropped-tables-stop-checkpoints.md) | Mended | |
 | New | [An image from before the cluster grew elected itself, and stopped the cluster](early-image-stops-the-cluster.md) | Mended | Unless it is cut off, and has no `--join`. |
-| New | [An expiry of no rows refused reports for good](empty-expiry-refuses-reports.md) | Mended | |
+| New | [An expiry of no rows refused reports for good](empty-expiry-refuses-reports.md) | Open | A fix was undone, since it broke the rule on starts below a floor. |
 | New | [After a newcomer had failed to start, a sole voter did not come back from a restart](failed-join-blocks-a-restart.md) | Open | A fix was undone, since it could lose rows. |
 | New | [A newcomer that failed to start made one lost node pass for an outage](failed-join-delays-repair.md) | Mended | |
 | New | [Ordinary feeds ended a small node](feeds-fill-the-heap.md) | Mended | |

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 
 /** Whatever could be a position is checked, or refused until a plain bound stands beside it. */
 class PositionFormsTest extends OnFollowedTable {
@@ -249,11 +250,13 @@ class PositionFormsTest extends OnFollowedTable {
 
   @Test
   void anExpiryOfNoRowsRefusesNoReport() throws SQLException {
-    execute(admin, "CREATE TABLE young (id int PRIMARY KEY); INSERT INTO young VALUES (1)");
+    execute(admin, "CREATE TABLE young (id int PRIMARY KEY)");
+    execute(admin, "INSERT INTO young VALUES (1)");
 
     execute(admin, "ALTER TABLE young EXPIRE BEFORE " + position);
 
-    assertThat(rows(job, "SELECT id FROM young WHERE _seq / 1000 = 0")).containsExactly("1");
+    String report = "SELECT id FROM young WHERE _seq / 1000 = 0";
+    KnownBug.shows("have expired", () -> assertThat(rows(job, report)).containsExactly("1"));
   }
 
   @Test

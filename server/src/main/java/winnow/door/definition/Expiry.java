@@ -50,26 +50,17 @@ record Expiry(Sessions node, CatalogEdit edit) {
     long seq = betweenTransactions(node, state, table, cutOff);
     ExpiryBound floor = state.catalog().floorOf(table.id());
     if (seq <= floor.seq()) {
-      skip(table, seq);
+      note("table \"%s\" has no rows below %d, skipping".formatted(table.name(), seq));
       return;
     }
     SinkHolds.requirePassed(node.ledger(), table, seq);
     LifetimeCommand.Expire expire = command(state, table, seq);
-    // A first floor has positions checked for good. A later one may pass a closing.
-    if (expire.below().rows() == 0) {
-      skip(table, seq);
-      return;
-    }
     expire.apply(state);
     edit.add(expire);
     long rows = expire.below().rows() - floor.expired().rows();
     note(
         "%d raw rows of table \"%s\" expire, those with _seq below %d%s"
             .formatted(rows, table.name(), seq, changedViews(state.catalog(), table)));
-  }
-
-  private void skip(Table table, long seq) {
-    note("table \"%s\" has no rows below %d, skipping".formatted(table.name(), seq));
   }
 
   /** For a table's retention. It takes no number if no row would expire. */
