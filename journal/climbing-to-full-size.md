@@ -9,3 +9,5 @@
 3. If so, does the full size hold?
 
 One machine cannot say. Nodes that share cores hide which of them sets the pace, the rows take terabytes, and the cost of a packet is that of loopback.
+
+The third held on 200 machines, cold and in the rush, before the 600 were started. Only they can say whether the leader, the corners and 64 slices keep up with 40 billion rows.
