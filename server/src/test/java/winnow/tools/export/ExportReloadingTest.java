@@ -78,7 +78,7 @@ class ExportReloadingTest {
     CopyWriter writer = exporter(table, ",");
     ByteSink file = new ByteSink(0);
     writer.writeStart(file);
-    List<String> rows = List.of("a~ x", "b~", "c~ ", "~", "Total~1", header.replace(",", "x"));
+    List<String> rows = List.of("a~ x", "b~", "c~ ", "~", "Total~1", header.replace(",", ""));
     for (String values : rows) {
       OpenRows row = new OpenRows(table);
       row.columns[0].addString(values.split("~", -1)[0]);
