@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.LedgerState;
@@ -51,14 +50,13 @@ class StepMessagesTest {
   @Test
   void slicesThatAreSeldomReadStepSeldom() {
     long seldom = messagesPerSecond(1, SLICES, 500) - bare;
-    assertThat(seldom).isBetween(1L, oneInSlices / 3);
+    assertThat(seldom).isBetween(1L, 3 * one).isLessThan(oneInSlices * 2 / 3);
   }
 
   /** The readers' own calls to all slices take under half of what this allows. */
   @Test
   void slicesThatAreOftenReadShareTheMessagesOfOneStep() {
-    String bug = "messages for the slices";
-    KnownBug.shows(bug, () -> assertThat(oneInSlices).as(bug).isLessThan(4 * one));
+    assertThat(oneInSlices).isLessThan(4 * one);
   }
 
   private static long messagesPerSecond(int count) {

@@ -23,6 +23,8 @@ import winnow.query.read.ScanCoordinator;
  * Spares a read of many slices the steps of all their keepers, each of which would ask every holder
  * of new rows. One scan shows that none of the newest rows is in a wanted group. Those groups are
  * then the same at any watermark among these rows, and each keeper answers with what it has.
+ *
+ * <p>A large cluster does without, since one read there serves all slices and all of their readers.
  */
 final class ClosedDays {
   private static final int LEAST_SLICES = 4;
@@ -45,7 +47,11 @@ final class ClosedDays {
       QueryAttempt query, KeptLayout layout, Expr onKeys, WantedGroups wanted, int slices) {
     long runRows = query.shared().keepers().runRows();
     long recent = query.watermark() - RECENT_RUNS * runRows;
-    if (slices < LEAST_SLICES || layout.subtracts() || !wanted.endsAtADay() || recent <= 0) {
+    if (slices < LEAST_SLICES
+        || layout.subtracts()
+        || !wanted.endsAtADay()
+        || recent <= 0
+        || query.shared().keepers().areStepsSplit()) {
       return 0;
     }
     long since = query.watermark() - SCANNED_RUNS * runRows;

@@ -11,8 +11,11 @@ import java.util.stream.LongStream;
  */
 final class Cuts {
   private static final long LEAST_LAG_MILLIS = 20;
-  private static final long MOST_LAG_MILLIS = 5000;
+  static final long MOST_LAG_MILLIS = 5000;
   private static final double HALF_LIFE_MILLIS = 2000;
+
+  /** More recent watermarks than these are too many to have a run each. */
+  private static final int FEW_WATERMARKS = 200;
 
   /** For each recent watermark, when the next one came. */
   private final TreeMap<Long, Long> passedMillis = new TreeMap<>();
@@ -41,6 +44,20 @@ final class Cuts {
 
   private double lagAt(long nowMillis) {
     return lagMillis * Math.pow(2, (laggedMillis - nowMillis) / HALF_LIFE_MILLIS);
+  }
+
+  /** Whether it knows all watermarks from this number on, and they have not come in a rush. */
+  synchronized boolean hasAllFrom(long from) {
+    return passedMillis.size() <= FEW_WATERMARKS
+        && from >= (passedMillis.isEmpty() ? newest : passedMillis.firstKey());
+  }
+
+  /** All that it knows above one number and below another. */
+  synchronized long[] allBetween(long from, long to) {
+    return LongStream.concat(
+            passedMillis.subMap(from, false, to, false).keySet().stream().mapToLong(cut -> cut),
+            LongStream.of(newest).filter(cut -> from < cut && cut < to))
+        .toArray();
   }
 
   /** Those above one number and below another, in any order. */

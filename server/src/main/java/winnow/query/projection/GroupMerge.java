@@ -64,8 +64,12 @@ public final class GroupMerge {
   /** The same, of one slice's groups only. */
   public Batches sort(Batches groups, int slice, int slices) {
     Batches all = Streams.map(groups, new GroupPositions(layout)::addTo);
-    Batches placed =
-        slices == 1 ? all : Streams.map(all, WantedGroups.ALL.inSlice(slice, slices)::select);
+    return sortStored(
+        slices == 1 ? all : Streams.map(all, WantedGroups.ALL.inSlice(slice, slices)::select));
+  }
+
+  /** The same, of rows that have their positions. */
+  Batches sortStored(Batches placed) {
     Reservation memory = execution.scratch().reserve();
     return Streams.closing(
         Streams.lazy(() -> sortPlaced(placed, memory)),

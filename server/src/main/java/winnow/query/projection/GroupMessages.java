@@ -7,6 +7,7 @@ import winnow.base.host.Message;
 import winnow.base.host.Request;
 import winnow.base.row.Batch;
 import winnow.base.row.SqlState;
+import winnow.cluster.ledger.Bookmark;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.read.Fragment;
@@ -223,6 +224,24 @@ public final class GroupMessages {
 
   /** It has no piece until the run is made. */
   public record Made(@Nullable Piece piece) {}
+
+  /**
+   * Asks a standby what a slice of winners gained between each two of some numbers.
+   *
+   * @param name that of the standby's own slice of the projection
+   * @param bookmark an entry at which the watermark had reached them
+   * @param roomBytes a larger answer is refused
+   */
+  public record Split(String name, Bookmark bookmark, long[] cuts, int slice, long roomBytes)
+      implements Request<Gained> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Stored rows, in one batch for each interval. */
+  public record Gained(List<Batch> groups) {}
 
   /** Asks what a node keeps of materialized views. */
   public record Measure() implements Request<Measured> {

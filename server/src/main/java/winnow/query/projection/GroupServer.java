@@ -3,6 +3,7 @@ package winnow.query.projection;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,6 +40,7 @@ public final class GroupServer {
   private final Keeper keeper;
   private final KeeperSteps steps;
   private final GroupKeeping keeping;
+  private final Splitter splitter;
   private final Places gaps;
   private final Counter opened;
   private final Counter searched;
@@ -50,6 +52,7 @@ public final class GroupServer {
     this.keeper = keeper;
     steps = new KeeperSteps(keeper);
     keeping = new GroupKeeping(keeper, projections, steps);
+    splitter = new Splitter(keeper);
     gaps = new Places(GAPS_AT_ONCE, _ -> keeper.loop());
     opened = keeper.host().meters().counter("winnow.query.groups.reads");
     searched = keeper.host().meters().counter("winnow.query.groups.tops");
@@ -94,6 +97,7 @@ public final class GroupServer {
     network.serve(GroupMessages.Open.class, loop, server::open);
     network.serve(GroupMessages.Fetch.class, loop, (_, fetch) -> server.reads.fetch(fetch));
     network.serve(GroupMessages.Copy.class, loop, (_, copy) -> server.give(copy));
+    network.serve(GroupMessages.Split.class, loop, (_, split) -> server.split(split));
     BuildJobs jobs = new BuildJobs(server.keeper, projections);
     network.serve(GroupMessages.Make.class, loop, (_, make) -> jobs.answer(make));
     loop.every(JOBS_LOOK_MILLIS, jobs::endIdle);
@@ -129,6 +133,13 @@ public final class GroupServer {
         .ledger()
         .await(state -> state.index() >= copy.ledgerIndex(), LEDGER_WAIT_MILLIS)
         .thenComposeAsync(_ -> RunGiving.answer(keeper, find(copy.name()), copy), keeper.loop());
+  }
+
+  private CompletableFuture<GroupMessages.Gained> split(GroupMessages.Split split) {
+    return keeper
+        .ledger()
+        .await(state -> state.index() >= split.bookmark().index(), LEDGER_WAIT_MILLIS)
+        .thenComposeAsync(_ -> splitter.answer(find(split.name()), split), keeper.loop());
   }
 
   private CompletableFuture<GroupMessages.Opened> open(int from, GroupMessages.Open open) {
@@ -210,6 +221,9 @@ public final class GroupServer {
     boolean startsRight = !kept.runs().isEmpty() && kept.runs().getFirst().span().from() == start;
     if (startsRight && kept.watermark() == watermark) {
       return CompletableFuture.completedFuture(kept);
+    } else if (startsRight && isGapOfOtherDays(slice, read, kept)) {
+      unchanged.increment();
+      return CompletableFuture.completedFuture(kept);
     } else if (!startsRight || !isWorthFilling(slice, state, kept.watermark(), watermark)) {
       kept.close();
       throw watermark > slice.stack.end()
@@ -224,6 +238,20 @@ public final class GroupServer {
               }
             })
         .thenApply(kept::with);
+  }
+
+  /** Runs of winners only add, so a day that one lacks had no row in any part of its span. */
+  private static boolean isGapOfOtherDays(KeptSlice slice, ServedRead read, RunStack.Pinned kept) {
+    WantedGroups wanted = Objects.requireNonNull(read.asked.wanted());
+    try (RunStack.Pinned all = slice.stack.pin(Long.MAX_VALUE)) {
+      return !slice.layout.subtracts()
+          && all.watermark() >= read.watermark()
+          && all.runs().getFirst().span().from() <= kept.watermark()
+          && all.runs().stream()
+              .filter(run -> run.span().to() > kept.watermark())
+              .filter(run -> run.span().from() < read.watermark())
+              .noneMatch(wanted::hasDayOf);
+    }
   }
 
   /** Readers of one kind and priority share the places for gaps equally with those of another. */

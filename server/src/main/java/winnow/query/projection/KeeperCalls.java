@@ -63,6 +63,7 @@ public final class KeeperCalls {
   private final AtomicLong lastRead;
 
   private final Ledger ledger;
+  private final Routes routes;
   private final Hedge hedge = new Hedge();
   private final MemoryPool firstPages;
 
@@ -87,6 +88,7 @@ public final class KeeperCalls {
   public KeeperCalls(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
+    routes = new Routes(host, ledger);
     loop = host.lightLoop("keepers");
     storedRows = newSizes(host);
     segmentCosts = newSizes(host);
@@ -225,6 +227,11 @@ public final class KeeperCalls {
 
   public boolean isSlowToScan(Projections.Entry projection) {
     return slowToScan.getIfPresent(projection.id()) != null;
+  }
+
+  /** Whether the slices of a projection of winners share their reads, in {@link SplitStep}s. */
+  public boolean areStepsSplit() {
+    return !routes.isDirect();
   }
 
   /** As {@link Keeper#runRows}. */

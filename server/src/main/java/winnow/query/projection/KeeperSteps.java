@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +18,16 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.cluster.overlay.Routes;
+import winnow.query.exec.Execution;
 import winnow.query.plan.Plan;
 import winnow.query.schedule.Priority;
 
 /**
  * Decides what this node computes for its slices, and when. Those that are being read share a
- * {@link SharedStep} as soon as a reader waits. One that is too far behind for that, or that nobody
- * reads, takes a {@link LongStep} of its own. For the keeper's loop.
+ * {@link SharedStep} as soon as a reader waits, or in a large cluster take a {@link SplitStep}. One
+ * that is too far behind for that, or that nobody reads, takes a {@link LongStep} of its own. For
+ * the keeper's loop.
  */
 final class KeeperSteps {
   /** What is being read also steps unasked after so much, so that a reader finds little missing. */
@@ -51,6 +55,7 @@ final class KeeperSteps {
   private record Source(long table, Plan.Mode mode) {}
 
   private final Keeper keeper;
+  private final Routes routes;
   private final Cuts cuts = new Cuts();
   private final Set<KeptSlice> live = new LinkedHashSet<>();
   private final JointBuilds jointBuilds;
@@ -62,6 +67,7 @@ final class KeeperSteps {
   private final Places cramped;
 
   private final Counter sharedSteps;
+  private final Counter splitSteps;
   private final Counter longSteps;
 
   private volatile boolean anyLive;
@@ -72,12 +78,14 @@ final class KeeperSteps {
 
   KeeperSteps(Keeper keeper) {
     this.keeper = keeper;
+    routes = new Routes(keeper.host(), keeper.ledger());
     jointBuilds = new JointBuilds(keeper);
     builds = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
     catchUps = new Places(BUILDS_AT_ONCE, _ -> keeper.loop());
     awaited = new Places(AWAITED_AT_ONCE, _ -> keeper.loop());
     cramped = new Places(1, _ -> keeper.loop());
     sharedSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "shared");
+    splitSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "split");
     longSteps = keeper.host().meters().counter("winnow.query.groups.steps", "kind", "long");
     keeper.ledger().replica().subscribe(Runnable::run, this::noteWatermark);
   }
@@ -119,7 +127,11 @@ final class KeeperSteps {
         continue;
       }
       long[] wanted = slice.awaited();
-      if (maySharedStep(slice, state, wanted.length > 0 ? wanted[0] : state.watermark())) {
+      if (maySplitStep(slice, state)) {
+        if (wanted.length > 0 || (isEager && isDueUnasked(slice, state))) {
+          stepBySplitters(slice, state);
+        }
+      } else if (maySharedStep(slice, state, wanted.length > 0 ? wanted[0] : state.watermark())) {
         Source source = new Source(slice.table(), slice.layout.stored().mode());
         ready.computeIfAbsent(source, _ -> new ArrayList<>()).add(slice);
       } else if (!slice.isAdvancing()
@@ -155,14 +167,26 @@ final class KeeperSteps {
         || keeper.nowMillis() - slice.tendedMillis >= EAGER_MILLIS * slice.slices;
   }
 
-  private boolean maySharedStep(KeptSlice slice, LedgerState state, long wanted) {
-    long end = slice.nextStart();
-    ExpiryBound floor = state.catalog().floorOf(slice.table());
+  /** Whether nothing is amiss that only a long step can mend or tell of. */
+  private boolean isSound(KeptSlice slice, LedgerState state) {
     return slice.error() == null
         && slice.clog() == null
         && keeper.nowMillis() >= slice.apartUntilMillis
+        && slice.startsRight(state, state.watermark());
+  }
+
+  private boolean maySplitStep(KeptSlice slice, LedgerState state) {
+    return !routes.isDirect()
+        && SplitStep.suits(keeper, slice, state)
+        && isSound(slice, state)
+        && cuts.hasAllFrom(slice.nextStart());
+  }
+
+  private boolean maySharedStep(KeptSlice slice, LedgerState state, long wanted) {
+    long end = slice.nextStart();
+    ExpiryBound floor = state.catalog().floorOf(slice.table());
+    return isSound(slice, state)
         && slice.planAt(state) != null
-        && slice.startsRight(state, state.watermark())
         && wanted - end <= slice.numbersPerStep()
         && !isBetterAggregated(slice, state)
         && (!slice.layout.subtracts()
@@ -209,7 +233,11 @@ final class KeeperSteps {
     CompletableFuture<?> read =
         CompletableFuture.completedFuture(step).thenCompose(SharedStep::read);
     for (int at = 0; at < slices.size(); at++) {
-      takePart(slices.get(at), plans.get(at), step, read, to);
+      KeptSlice slice = slices.get(at);
+      Plan.Aggregate plan = plans.get(at);
+      long start = slice.nextStart();
+      slice.isReading = true;
+      takePart(slice, read, to, execution -> step.runsOf(slice, plan, start, execution));
     }
     var _ =
         read.whenCompleteAsync(
@@ -224,28 +252,51 @@ final class KeeperSteps {
             .whenComplete((_, _) -> step.close());
   }
 
-  private void takePart(
-      KeptSlice slice, Plan.Aggregate plan, SharedStep step, CompletableFuture<?> read, long to) {
+  /** It does not wait for the read of the step before, since it asks no holder itself. */
+  private void stepBySplitters(KeptSlice slice, LedgerState state) {
     long from = slice.nextStart();
+    long to = Math.min(state.watermark(), SplitStep.furthestEnd(keeper, slice));
+    long[] ends =
+        Stream.of(new long[] {from, to}, cuts.allBetween(from, to), slice.awaited())
+            .flatMapToLong(Arrays::stream)
+            .filter(cut -> from <= cut && cut <= to)
+            .sorted()
+            .distinct()
+            .toArray();
+    SplitStep step = new SplitStep(keeper, slice, state, ends);
+    splitSteps.increment();
+    CompletableFuture<?> read =
+        CompletableFuture.completedFuture(step)
+            .thenCompose(SplitStep::read)
+            .exceptionally(
+                failure -> {
+                  // Even if they are out of reach, the holders may not be.
+                  throw new WinnowException(SqlState.WRONG_STATE, "no standby gives the groups");
+                });
+    takePart(slice, read, to, step::runs);
+    var _ = slice.sharedSteps.whenComplete((_, _) -> step.close());
+  }
+
+  /** Adds the runs that follow from a read, once those of the slice's earlier steps are there. */
+  private void takePart(
+      KeptSlice slice,
+      CompletableFuture<?> read,
+      long to,
+      Function<Execution, List<GroupRun>> runs) {
     CompletableFuture<List<GroupRun>> made =
         read.thenCompose(
             _ ->
                 keeper
                     .work()
-                    .submit(
-                        KeeperWork.Sort.STEP,
-                        slice.bindings(Priority.HIGH),
-                        slice,
-                        execution -> step.runsOf(slice, plan, from, execution)));
+                    .submit(KeeperWork.Sort.STEP, slice.bindings(Priority.HIGH), slice, runs));
     slice.sharedEnd = to;
     slice.sharedCount++;
-    slice.isReading = true;
     slice.sharedSteps =
         slice
             .sharedSteps
             .handle((_, _) -> true)
             .thenCompose(_ -> made)
-            .whenCompleteAsync((runs, failure) -> add(slice, runs, failure), keeper.loop());
+            .whenCompleteAsync((added, failure) -> add(slice, added, failure), keeper.loop());
     var _ = slice.sharedSteps.whenComplete((_, _) -> advance(false));
   }
 

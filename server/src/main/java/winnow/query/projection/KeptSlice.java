@@ -119,6 +119,9 @@ final class KeptSlice {
   /** Until then it takes no part in shared steps, since one has failed on it. */
   long apartUntilMillis = NEVER;
 
+  /** How long the answers of its split steps have lately taken. */
+  long splitMillis;
+
   /** Until then no other node is asked to make its runs. */
   long aloneUntilMillis = NEVER;
 
@@ -370,15 +373,23 @@ final class KeptSlice {
 
   /** Binds an aggregate with its keys, for the rows of this slice. Safe from any thread. */
   Plan.Aggregate bind(KeptAggregate aggregate, LedgerState state, Execution execution) {
-    ReadPlan.requireReadable(state, 0, table());
-    Table source = Objects.requireNonNull(state.catalog().table(table()));
-    Plan.Aggregate whole =
-        (Plan.Aggregate) execution.bind(aggregate.narrowed(keyTest()).over(source));
-    Plan.Aggregate states = whole.as(Plan.Phase.PARTIAL, whole.input());
+    Plan.Aggregate states = statesOf(aggregate.narrowed(keyTest()), state, execution);
     if (aggregate.equals(layout.stored())) {
       plan = states;
     }
     return states;
+  }
+
+  /** What makes the keys and states of all slices. Safe from any thread. */
+  Plan.Aggregate bindAllSlices(LedgerState state, Execution execution) {
+    return statesOf(layout.stored(), state, execution);
+  }
+
+  private Plan.Aggregate statesOf(KeptAggregate aggregate, LedgerState state, Execution execution) {
+    ReadPlan.requireReadable(state, 0, table());
+    Table source = Objects.requireNonNull(state.catalog().table(table()));
+    Plan.Aggregate whole = (Plan.Aggregate) execution.bind(aggregate.over(source));
+    return whole.as(Plan.Phase.PARTIAL, whole.input());
   }
 
   /**

@@ -74,6 +74,11 @@ public record WantedGroups(
         && (leads == null || Arrays.binarySearch(leads, GroupPositions.leadOf(position)) >= 0);
   }
 
+  /** Whether a run has groups on any of its days. */
+  boolean hasDayOf(GroupRun run) {
+    return IntStream.of(run.days()).anyMatch(this::includesDay);
+  }
+
   private boolean includesDay(int day) {
     return day >= firstDay && day <= lastDay;
   }

@@ -135,6 +135,19 @@ class ReviewTest {
   }
 
   @Test
+  void oneWithManyGroupsIsSlicedForTheTrafficOfAGrownCluster() {
+    long id = learn(candidate());
+    report(id, state().watermark(), 1 << 20, 0);
+    assertThat(review.successor(state(), now)).isNull();
+
+    world.addNodes(20);
+    world.runFor(5000);
+    assertThat(requireNonNull(review.successor(state(), now)).slices()).isEqualTo(2);
+    report(id, state().watermark(), 1000, 0);
+    assertThat(review.successor(state(), now)).as("with few groups").isNull();
+  }
+
+  @Test
   void oneThatALoadHasLeftBehindIsSlicedForItsComingSizeAndGoesAtOnce() {
     long id = learn(candidate());
     feed(180, 150_000);

@@ -321,7 +321,8 @@ final class Learner {
             candidate.ledByMostValues(estimate.valuesOfKeys()).definition(),
             Candidate.leadingKey(aggregate.keys()) == null
                 ? 1
-                : budget.slicesFor(estimate.likelyBytes(), cores, state.cluster()),
+                : budget.slicesFor(
+                    aggregate.mode(), estimate.likelyBytes(), cores, state.cluster()),
             role,
             estimate.bytes(),
             estimate.nanosPerRow());

@@ -10,6 +10,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.ProjectionCommand;
+import winnow.query.plan.Plan;
 import winnow.query.projection.GroupKeepers;
 
 /**
@@ -32,6 +33,12 @@ final class LearningBudget {
    * Nor more than this part of one machine, which also has the slice's readers and its own rows.
    */
   private static final double SLICE_OF_MACHINE = 0.25;
+
+  /** Rows and readers grow with the cluster, and one keeper can serve those of so many machines. */
+  private static final int MACHINES_PER_SLICE = 24;
+
+  /** A smaller slice would cost its readers more in calls than it spares its keeper. */
+  private static final long LEAST_SLICE_BYTES = 8 << 10;
 
   /** No projection is learnt that would take more than this part of the budget alone. */
   private static final double MOST_CPU_OF_ONE = 1.0 / 3;
@@ -61,8 +68,25 @@ final class LearningBudget {
     return diskShare <= 0 || cpuShare <= 0;
   }
 
+  /** The most that its size, its upkeep or the cluster's traffic calls for. */
+  int slicesFor(Plan.Mode mode, long bytes, double cores, Cluster cluster) {
+    return Math.max(slicesFor(bytes, cores, cluster), slicesForTraffic(mode, bytes, cluster));
+  }
+
+  /**
+   * A quiet hour tells nothing of a peak, and more slices would come too late for that. Each slice
+   * of {@code latest} asks all holders by itself, so it gets none ahead of need.
+   */
+  private static int slicesForTraffic(Plan.Mode mode, long bytes, Cluster cluster) {
+    long slices =
+        Math.min(GroupKeepers.machines(cluster) / MACHINES_PER_SLICE, bytes / LEAST_SLICE_BYTES);
+    return mode == Plan.Mode.WINNERS
+        ? Integer.highestOneBit(Math.clamp(slices, 1, MOST_SLICES))
+        : 1;
+  }
+
   /** Once every node has a copy of a slice, more slices spread the bytes no further. */
-  int slicesFor(long bytes, double cores, Cluster cluster) {
+  private int slicesFor(long bytes, double cores, Cluster cluster) {
     long sliceBytes = SLICE_BYTES_PER_RUN_ROW * host.settings().getInt(Setting.PROJECTION_RUN_ROWS);
     int forBytes =
         Math.min(

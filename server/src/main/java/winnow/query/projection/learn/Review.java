@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.SqlState;
 import winnow.cluster.ledger.LearntProjection;
 import winnow.cluster.ledger.LedgerState;
+import winnow.query.plan.Plan;
 import winnow.query.projection.GroupMessages.ViewCopy;
 import winnow.query.projection.Projections;
 import winnow.query.projection.learn.LearningBudget.Cost;
@@ -35,8 +36,8 @@ final class Review {
   /** Readers cause steps, and would cost more if they scanned. */
   private static final double MOST_OF_CPU = 4;
 
-  /** One is made anew if it should have so many times its slices. */
-  private static final int OUTGROWN = 4;
+  /** One is made anew if a part of it as small as one in so many would need more slices. */
+  private static final int OUTGROWN = 2;
 
   /** One that lacks more numbers answers nobody, and its size says little of what it will be. */
   private static final long FAR_NUMBERS = 1 << 24;
@@ -285,11 +286,13 @@ final class Review {
         continue;
       }
       Cost cost = costOf(learnt, state, now);
-      int slices =
-          budget.slicesFor(
-              Math.max(cost.bytes(), bytesWhenCaughtUp(learnt, state, now)),
-              Double.isNaN(measuredCores(learnt.id())) ? 0 : cost.cores(),
-              state.cluster());
+      Plan.Mode mode = entry.layout().shown().mode();
+      long bytes = Math.max(cost.bytes(), bytesWhenCaughtUp(learnt, state, now));
+      double cores = Double.isNaN(measuredCores(learnt.id())) ? 0 : cost.cores();
+      int slices = budget.slicesFor(mode, bytes, cores, state.cluster());
+      boolean isOutgrown =
+          budget.slicesFor(mode, bytes / OUTGROWN, cores / OUTGROWN, state.cluster())
+              > learnt.slices();
       LearntProjection next =
           new LearntProjection(
               0,
@@ -302,7 +305,7 @@ final class Review {
       if (slices > learnt.slices()
           && successorsOf(learnt, state).isEmpty()
           && (budget.isRelief(costOf(next, state, now), cost, costs(state, now), state.cluster())
-              || (slices >= OUTGROWN * learnt.slices() && roomFor(next, state, now) != null))) {
+              || (isOutgrown && roomFor(next, state, now) != null))) {
         return next;
       }
     }

@@ -101,7 +101,10 @@ final class ViewSlicing {
                 slice(
                     view,
                     budget.slicesFor(
-                        estimate.likelyBytes(), estimate.coresAt(rate), ledger.state().cluster()));
+                        layout.shown().mode(),
+                        estimate.likelyBytes(),
+                        estimate.coresAt(rate),
+                        ledger.state().cluster()));
               }
             });
   }

@@ -13,6 +13,7 @@ import winnow.base.host.Machine;
 import winnow.base.host.Settings;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.raft.Clusters;
+import winnow.query.plan.Plan;
 import winnow.query.projection.Projections;
 import winnow.query.projection.learn.LearningBudget.Cost;
 
@@ -32,8 +33,8 @@ class LearningBudgetTest {
       assertThat(isRelief(budget, spare / 20, SIXTY)).isFalse();
       assertThat(isRelief(budget, spare, THREE)).isFalse();
 
-      assertThat(budget.slicesFor(18L << 30, 0, SIXTY)).isEqualTo(16);
-      assertThat(budget.slicesFor(18L << 30, 0, THREE)).isEqualTo(1);
+      assertThat(budget.slicesFor(Plan.Mode.WINNERS, 18L << 30, 0, SIXTY)).isEqualTo(16);
+      assertThat(budget.slicesFor(Plan.Mode.WINNERS, 18L << 30, 0, THREE)).isEqualTo(1);
     }
   }
 
