@@ -209,6 +209,9 @@ public final class Core implements Voter.Sink {
   @Override
   public void commit(LedgerEntry entry) {
     note.promise(new LogEnd(entry.term(), entry.index()));
+    // Entries that were committed together share one push.
+    RatisServer server = voter.server();
+    boolean isLast = server == null || entry.index() >= server.commitIndex();
     loop.execute(
         () -> {
           history.offer(entry);
@@ -218,7 +221,9 @@ public final class Core implements Voter.Sink {
           } else if (route.leader() != roster.self() && leaderships()) {
             beat();
           }
-          feed.flush();
+          if (isLast) {
+            feed.flush();
+          }
         });
   }
 
@@ -284,7 +289,7 @@ public final class Core implements Voter.Sink {
       feed.lead(office.leadership().term());
       office.beat(replica.state());
     } else {
-      append(new Proposal.Begin().encode());
+      append(List.of(new Proposal.Begin().encode()));
       feed.follow();
     }
     reroute();
@@ -311,10 +316,10 @@ public final class Core implements Voter.Sink {
     proposer.settle(image);
   }
 
-  private void append(byte[] proposal) {
+  private void append(List<byte[]> proposals) {
     MembershipManager office = manager;
     if (office != null) {
-      office.append(proposal);
+      office.append(proposals);
     }
   }
 

@@ -57,6 +57,7 @@ public final class LinkRpc implements RaftServerRpc, ServerFactory {
   private final Map<Integer, Long> reachedAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Map<Integer, Incarnation>> told = new ConcurrentHashMap<>();
   private volatile boolean displaced;
+  private volatile boolean moreComing;
   private volatile long expeditedUntilMillis = Long.MIN_VALUE;
   private volatile Supplier<@Nullable StandIn> standIn = () -> null;
 
@@ -218,6 +219,15 @@ public final class LinkRpc implements RaftServerRpc, ServerFactory {
   /** A follower still follows, though it may be waiting for its disk. */
   void noteReached(RaftPeerId follower) {
     reachedAtMillis.put(Peers.member(follower), network.patience().awakeMillis());
+  }
+
+  /** Says whether another entry follows at once on the one that is being appended. */
+  void setMoreComing(boolean coming) {
+    moreComing = coming;
+  }
+
+  boolean isMoreComing() {
+    return moreComing;
   }
 
   void expedite() {

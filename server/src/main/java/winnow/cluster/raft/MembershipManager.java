@@ -103,8 +103,8 @@ public final class MembershipManager {
     return server.leadsIn(leadership.term());
   }
 
-  public void append(byte[] proposal) {
-    server.append(LedgerEntry.seal(leadership, proposal));
+  public void append(List<byte[]> proposals) {
+    server.append(proposals.stream().map(one -> LedgerEntry.seal(leadership, one)).toList());
   }
 
   public void heard(int member) {
@@ -294,7 +294,7 @@ public final class MembershipManager {
   private void decree(Command command) {
     if (decreedAtMillis.putIfAbsent(command, host.nowMillis()) == null) {
       LOG.info("{}", command);
-      append(new Proposal.Decree(command).encode());
+      append(List.of(new Proposal.Decree(command).encode()));
     }
   }
 }

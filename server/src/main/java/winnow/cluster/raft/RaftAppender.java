@@ -107,7 +107,7 @@ public final class RaftAppender extends LogAppenderBase {
 
   @Override
   public void notifyLogAppender() {
-    if (hasAppendEntries()) {
+    if (!rpc.isMoreComing() && hasAppendEntries()) {
       work.release();
     }
   }

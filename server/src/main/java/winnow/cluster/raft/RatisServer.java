@@ -383,8 +383,21 @@ public final class RatisServer {
     return !voters().hasMajority(id -> id == self || !rpc.isOutOfReachFor(id, millis));
   }
 
-  /** Puts an entry in the log if this server leads. Only its being applied tells that it worked. */
-  public void append(byte[] entry) {
+  /**
+   * Puts entries in the log if this server leads, and sends them to each follower in one call. Only
+   * an entry's being applied tells that it worked.
+   */
+  public void append(List<byte[]> entries) {
+    loop.execute(
+        () -> {
+          for (int i = 0; i < entries.size(); i++) {
+            rpc.setMoreComing(i < entries.size() - 1);
+            submit(entries.get(i));
+          }
+        });
+  }
+
+  private void submit(byte[] entry) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
@@ -394,7 +407,11 @@ public final class RatisServer {
             .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    order(() -> ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request));
+    try {
+      var _ = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+    } catch (IOException | RuntimeException refused) {
+      LOG.debug("Raft refused an entry", refused);
+    }
   }
 
   /** See {@link RaftAppender}. */

@@ -13,6 +13,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
 import winnow.base.host.Request;
+import winnow.cluster.overlay.Routes;
 import winnow.cluster.raft.log.Refusals;
 import winnow.cluster.raft.log.Voters;
 import winnow.cluster.raft.membership.Roster;
@@ -22,7 +23,9 @@ import winnow.cluster.raft.relay.ReadPoll.Mark;
 
 /**
  * Finds the index that a linearizable read must wait for. All who ask during one attempt share the
- * next. The leader and its children poll the voters, and other nodes ask their parent.
+ * next. The leader and its children poll the voters, and other nodes ask their parent. In a large
+ * cluster, children whose reads are frequent ask one of two voters to poll for them, so that the
+ * leader's work does not grow with the queries.
  *
  * <p>It runs on its callers' and the network's threads, since a thread of its own would add two
  * wake-ups to every read. Its lock is never held while sending or completing.
@@ -30,12 +33,12 @@ import winnow.cluster.raft.relay.ReadPoll.Mark;
 public final class LedgerReads {
   public record AskVoter() implements Request<Answer> {}
 
-  record AskParent() implements Request<Mark> {}
+  public record AskParent() implements Request<Mark> {}
 
   private record Batch(long number, long madeAtMillis, CompletableFuture<Mark> future) {}
 
   /**
-   * Serves the batches up to a number, by polling some voters or, if none, by asking the parent.
+   * Serves the batches up to a number, by polling some voters or, if none, by asking another node.
    */
   private record Attempt(long upTo, List<Integer> voters, int parent) {}
 
@@ -46,6 +49,18 @@ public final class LedgerReads {
 
   /** Between a relay's polls, so that the voters' work does not grow with the queries. */
   private static final long LARGE_GAP_MILLIS = 10;
+
+  /** A poll that serves several other nodes waits this much longer for each. */
+  private static final long GAP_PER_ASKER_MILLIS = 3;
+
+  private static final long LONGEST_GAP_MILLIS = 30;
+  private static final int POLLERS = 2;
+
+  /** Attempts are frequent if they are on average less than this apart. */
+  private static final long FREQUENT_MILLIS = 200;
+
+  /** After an attempt that was late, this node polls for itself for so long. */
+  private static final long OWN_POLLS_MILLIS = 2000;
 
   private final Host host;
   private final Loop timers;
@@ -71,6 +86,13 @@ public final class LedgerReads {
   private long attemptAtMillis;
   private long retryMillis;
   private long lastPollMillis;
+  private long usualGapMillis = 4 * FREQUENT_MILLIS;
+  private long repeatedAtMillis = Long.MIN_VALUE / 2;
+
+  /** How many other nodes wait for the open batch, and for the one before. */
+  private int askers;
+
+  private int lastAskers;
   private boolean ticking;
   private boolean resting;
   private boolean viaLeader;
@@ -84,11 +106,15 @@ public final class LedgerReads {
     attempts = host.meters().counter("winnow.ledger.read.attempts");
     Network network = host.network();
     network.serve(AskVoter.class, Runnable::run, (_, _) -> ownAnswer.get());
-    network.serve(AskParent.class, Runnable::run, (_, _) -> next());
+    network.serve(AskParent.class, Runnable::run, (_, _) -> next(1));
   }
 
   /** The result of an attempt that begins after this call. Callers share it, so must not end it. */
   public CompletableFuture<Mark> next() {
+    return next(0);
+  }
+
+  private CompletableFuture<Mark> next(int others) {
     Batch joined;
     Attempt attempt;
     synchronized (this) {
@@ -96,6 +122,7 @@ public final class LedgerReads {
         open = new Batch(batches++, host.nowMillis(), new CompletableFuture<>());
       }
       joined = open;
+      askers += others;
       attempt = beginIfIdle();
     }
     send(attempt);
@@ -116,7 +143,12 @@ public final class LedgerReads {
     if (open == null || !asked.isEmpty()) {
       return null;
     }
-    long restMillis = attemptAtMillis + LARGE_GAP_MILLIS - host.nowMillis();
+    long gapMillis =
+        Math.clamp(
+            LARGE_GAP_MILLIS + GAP_PER_ASKER_MILLIS * (lastAskers - 1),
+            LARGE_GAP_MILLIS,
+            LONGEST_GAP_MILLIS);
+    long restMillis = attemptAtMillis + gapMillis - host.nowMillis();
     if (restMillis > 0 && polls() && host.patience().isLargeCluster()) {
       if (!resting) {
         resting = true;
@@ -127,15 +159,41 @@ public final class LedgerReads {
     if (host.nowMillis() - attemptAtMillis > RARE_MILLIS + 2 * lastPollMillis) {
       quickest = List.of();
     }
+    usualGapMillis =
+        (7 * usualGapMillis + Math.min(host.nowMillis() - attemptAtMillis, 4 * FREQUENT_MILLIS))
+            / 8;
+    int poller = poller();
     // Asking every voter again only adds to whatever made the last poll slow.
-    long least = quickest.isEmpty() ? WHOLE_POLL_MILLIS : TICK_MILLIS;
+    long least = quickest.isEmpty() && poller == roster.self() ? WHOLE_POLL_MILLIS : TICK_MILLIS;
     retryMillis =
         polls() ? Math.clamp(2 * lastPollMillis, least, MAX_RETRY_MILLIS) : MAX_RETRY_MILLIS;
     if (!ticking) {
       ticking = true;
       timers.after(TICK_MILLIS, this::tick);
     }
-    return plan(false);
+    Attempt own = plan(false);
+    return poller == roster.self() ? own : new Attempt(own.upTo(), List.of(), poller);
+  }
+
+  /** A voter asks only one with a lower id, so no two wait for each other. */
+  private int poller() {
+    int self = roster.self();
+    if (!polls()
+        || !host.patience().isLargeCluster()
+        || usualGapMillis >= FREQUENT_MILLIS
+        || host.nowMillis() - repeatedAtMillis < OWN_POLLS_MILLIS) {
+      return self;
+    }
+    List<Integer> pollers =
+        voters.current().stream()
+            .filter(id -> id != route.leader())
+            .filter(id -> id == self || Routes.seemsPrompt(roster.cluster(), host.network(), id))
+            .sorted()
+            .limit(POLLERS)
+            .toList();
+    return pollers.isEmpty() || pollers.contains(self) || route.leader() == self
+        ? self
+        : pollers.get(self % pollers.size());
   }
 
   private void endRest() {
@@ -152,8 +210,11 @@ public final class LedgerReads {
     if (open != null) {
       asked.addLast(open);
       open = null;
+      lastAskers = askers;
+      askers = 0;
     }
     attemptAtMillis = host.nowMillis();
+    repeatedAtMillis = isRepeat ? attemptAtMillis : repeatedAtMillis;
     // A node that reaches the leader but too few voters has the leader poll them, every other try.
     // A first try never does, or a leader that is slow would get more to do.
     viaLeader =

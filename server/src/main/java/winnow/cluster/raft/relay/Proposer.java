@@ -17,12 +17,19 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Codec;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.EntrySize;
+import winnow.cluster.overlay.Routes;
 import winnow.cluster.raft.log.Image;
 import winnow.cluster.raft.log.Proposal;
 import winnow.cluster.raft.log.Refusals;
 import winnow.cluster.raft.log.Submissions;
 
-/** Sends proposals up the relay tree, again and again, until their outcome shows in the history. */
+/**
+ * Sends proposals up the relay tree, again and again, until their outcome shows in the history.
+ *
+ * <p>A commit costs a large cluster's leader some sixty messages, however many entries it has. So
+ * that leader gathers the proposals of others while it has lately appended any, and appends them
+ * together. Its own wait for nothing, and take those along.
+ */
 public final class Proposer {
   /**
    * A proposal on its way to the leader.
@@ -48,27 +55,33 @@ public final class Proposer {
   private static final int BYTES_PER_PENDING = 1024;
   private static final long RESEND_MILLIS = 700;
   private static final int MAX_HOPS = 4;
+  private static final int MEMBERS_PER_GATHER_MILLI = 4;
+  private static final long LONGEST_GATHER_MILLIS = 100;
 
   private final Host host;
   private final Loop loop;
   private final int self;
-  private final Consumer<byte[]> append;
+  private final Consumer<List<byte[]>> append;
   private final long session;
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
   private final AtomicLong pendingBytes = new AtomicLong();
+  private final List<Forward> gathered = new ArrayList<>();
+  private Loop.Timer gathering = () -> {};
+  private long gatherMillis;
+  private long appendedAtMillis = Long.MIN_VALUE / 2;
   private EntryRelay.Route route = EntryRelay.Route.NONE;
   private Submissions seen = Submissions.NEW;
   private long nextNumber;
   private long applied;
 
-  /** The last argument puts a proposal in the log, if this node leads. */
-  public Proposer(Host host, Loop loop, int self, Consumer<byte[]> append) {
+  /** The last argument puts proposals in the log, if this node leads. */
+  public Proposer(Host host, Loop loop, int self, Consumer<List<byte[]>> append) {
     this.host = host;
     this.loop = loop;
     this.self = self;
     this.append = append;
     session = host.random().nextLong();
-    host.network().listen(Forward.class, loop, (_, forward) -> pass(forward));
+    host.network().listen(Forward.class, loop, (_, forward) -> receive(forward));
   }
 
   /** Safe from any thread. The other methods run on the ledger's loop. */
@@ -98,7 +111,7 @@ public final class Proposer {
 
   /** Sends a proposal that may be applied any number of times, and does not wait for it. */
   public void suggest(Proposal proposal) {
-    pass(new Forward(proposal.encode(), MAX_HOPS, Long.MAX_VALUE));
+    passWithGathered(new Forward(proposal.encode(), MAX_HOPS, Long.MAX_VALUE));
   }
 
   public void reroute(EntryRelay.Route changed) {
@@ -108,6 +121,11 @@ public final class Proposer {
 
   public void settle(Image image) {
     applied = image.index();
+    int members = image.state().cluster().active().size();
+    gatherMillis =
+        members <= Routes.SMALL_MEMBERS
+            ? 0
+            : Math.min(LONGEST_GATHER_MILLIS, members / MEMBERS_PER_GATHER_MILLI);
     Submissions own = pending.isEmpty() ? seen : image.sessions().getOrDefault(session, seen);
     if (own == seen) {
       return;
@@ -150,17 +168,42 @@ public final class Proposer {
     proposal.sentAtMillis = host.nowMillis();
     Proposal submission =
         new Proposal.Submission(session, number, pending.firstKey(), proposal.command);
-    pass(new Forward(submission.encode(), MAX_HOPS, applied));
+    passWithGathered(new Forward(submission.encode(), MAX_HOPS, applied));
   }
 
-  private void pass(Forward forward) {
-    // After so long in a paused relay, the session that would show it to be a repeat may be gone.
-    if (forward.unseenAt() < applied - Image.SESSION_ENTRIES / 2) {
-      return;
+  private void receive(Forward forward) {
+    long waitMillis = appendedAtMillis + gatherMillis - host.nowMillis();
+    gathered.add(forward);
+    if (waitMillis <= 0 || route.parent() != self) {
+      passGathered();
+    } else if (gathered.size() == 1) {
+      gathering = loop.after(waitMillis, this::passGathered);
     }
-    if (route.parent() == self) {
-      append.accept(forward.proposal());
-    } else if (route.parent() != Network.NOBODY && forward.hopsLeft() > 0) {
+  }
+
+  private void passWithGathered(Forward own) {
+    gathered.add(own);
+    passGathered();
+  }
+
+  private void passGathered() {
+    gathering.cancel();
+    // After so long in a paused node, the session that would show it to be a repeat may be gone.
+    List<Forward> due =
+        gathered.stream()
+            .filter(forward -> forward.unseenAt() >= applied - Image.SESSION_ENTRIES / 2)
+            .toList();
+    gathered.clear();
+    if (route.parent() != self) {
+      due.forEach(this::forward);
+    } else if (!due.isEmpty()) {
+      appendedAtMillis = host.nowMillis();
+      append.accept(due.stream().map(Forward::proposal).toList());
+    }
+  }
+
+  private void forward(Forward forward) {
+    if (route.parent() != Network.NOBODY && forward.hopsLeft() > 0) {
       host.network()
           .send(
               route.parent(),

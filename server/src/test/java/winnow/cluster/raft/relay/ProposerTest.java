@@ -27,7 +27,8 @@ class ProposerTest {
       network.identify(9, 1, _ -> Optional.empty());
       Loop loop = host.loop("ledger");
       List<Integer> appended = new ArrayList<>();
-      Proposer leader = new Proposer(host, loop, 1, proposal -> appended.add(proposal.length));
+      Proposer leader =
+          new Proposer(host, loop, 1, all -> all.forEach(one -> appended.add(one.length)));
       leader.reroute(new EntryRelay.Route(1, 1, 1));
       leader.settle(Image.EMPTY.at(100_000));
 
