@@ -95,6 +95,20 @@ class ProjectionPriorityTest {
   }
 
   @Test
+  void onlyAQueryThatNamesItsFirstRowGetsTheFollowersShare() throws SQLException {
+    for (int id = -1; !KeptViews.answer(db, REPORT) || id > -3; id--) {
+      execute(db, "INSERT INTO t VALUES (" + id + ", 0, 0)");
+      assertThat(number(db, "SELECT max(n * id) FROM t")).isEqualTo(140_000);
+      Pause.millis(50);
+    }
+    assertThat(asked).anyMatch(ScanRequest::isTail).noneMatch(ScanRequest::follows);
+
+    assertThat(number(db, "SELECT sum(n) FROM t WHERE _seq >= 0 AND n > 0")).isEqualTo(140_000);
+    assertThat(asked).anyMatch(ScanRequest::follows);
+    assertThat(asked).allMatch(request -> request.kind().isFollower() == request.follows());
+  }
+
+  @Test
   void onlyASlowScanThatItWouldReplaceRunsLower() throws SQLException {
     putOff = request -> isOfKeeper(request) || request.fragment().priority() != Priority.LOW;
     execute(db, "CREATE MATERIALIZED VIEW v AS " + REPORT);

@@ -43,14 +43,19 @@ final class Offers {
   }
 
   static void serve(Host host, int self) {
-    // Reads of the newest rows have threads of their own, and so a queue of their own.
+    // Each of these gets its time however far the others are behind.
+    Offers followers = new Offers(host, self);
     Offers tails = new Offers(host, self);
     Offers scans = new Offers(host, self);
     host.network()
         .serve(
             Offer.class,
             Runnable::run,
-            (_, offer) -> (offer.request.isTail() ? tails : scans).answer(offer.request));
+            (_, offer) -> {
+              ScanRequest request = offer.request;
+              return (!request.isTail() ? scans : request.follows() ? followers : tails)
+                  .answer(request);
+            });
   }
 
   /** Offers a scan to some holders of all its rows in turn. The last may not refuse. */

@@ -194,7 +194,7 @@ final class Relay {
     if (!result.isDone()) {
       // A small merge must not wait for a large one, which cannot be interrupted.
       (heldBytes <= UNCOUNTED_BYTES && ask.request.fragment().sketch() == null ? lookups : scans)
-          .submit(ask.request.fragment().kind(), 0, this::merge);
+          .submit(ask.request.kind(), 0, this::merge);
     }
   }
 

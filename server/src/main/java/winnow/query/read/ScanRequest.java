@@ -2,6 +2,7 @@ package winnow.query.read;
 
 import java.util.List;
 import winnow.base.host.Request;
+import winnow.query.schedule.WorkKind;
 
 /**
  * Asks a holder to run a fragment over as much of some pieces as fits one page and one turn. The
@@ -62,6 +63,17 @@ record ScanRequest(
 
   long rows() {
     return pieces.stream().mapToLong(ReadPiece::rows).sum();
+  }
+
+  /** Whether a job that follows the table asks for it, and not the cache or a projection. */
+  boolean follows() {
+    return firstSeq >= 0 && !fragment.isTakenWhole() && Pushdown.of(fragment.scan()).follows();
+  }
+
+  /** The kind of work that it is for a holder. */
+  WorkKind kind() {
+    WorkKind sized = fragment.kind().over(rows());
+    return follows() ? sized.asFollower() : sized;
   }
 
   /** So few rows that the request need not queue with scans. */

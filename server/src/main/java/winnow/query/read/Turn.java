@@ -194,7 +194,7 @@ final class Turn {
         pipeline.cutoff() == null ? request.pieces() : pipeline.cutoff().arrange(request.pieces());
     extents = new ExtentQueue(shared, state, request, pipeline, pieces);
     arrivalMillis = shared.host().nowMillis();
-    kind = request.fragment().kind().over(request.rows());
+    kind = request.kind();
     place = scheduler.nextPlace();
   }
 

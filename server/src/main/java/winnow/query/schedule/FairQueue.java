@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * time by their weights, and within a priority each {@link WorkKind} gets an equal part. What one
  * leaves unused goes to the others. So a cheap kind hardly waits, and no kind starves.
  *
+ * <p>A priority's {@link WorkKind#asFollower followers} have a level of their own, with its weight.
+ * What a follower does not read now it must read later, so its share must not shrink with the
+ * number of other kinds.
+ *
  * <p>Within a kind the lowest place goes first, so that its work ends one by one and not all
  * together. For one thread at a time.
  */
@@ -40,7 +44,7 @@ public final class FairQueue<T> {
     }
   }
 
-  /** One priority's lines. */
+  /** The lines of one priority's followers, or of its other work. */
   private final class Level {
     final Priority priority;
     final Map<WorkKind, Line> lines = new HashMap<>();
@@ -65,7 +69,8 @@ public final class FairQueue<T> {
     }
   }
 
-  private final List<Level> levels = Stream.of(Priority.values()).map(Level::new).toList();
+  private final List<Level> levels =
+      Stream.of(Priority.values()).flatMap(each -> Stream.of(each, each)).map(Level::new).toList();
   private long clock;
   private long arrivals;
   private int size;
@@ -182,6 +187,6 @@ public final class FairQueue<T> {
 
   @SuppressWarnings("EnumOrdinal")
   private Level levelOf(WorkKind kind) {
-    return levels.get(kind.priority().ordinal());
+    return levels.get(2 * kind.priority().ordinal() + (kind.isFollower() ? 1 : 0));
   }
 }

@@ -16,6 +16,9 @@ public record WorkKind(Priority priority, long shape) {
 
   private static final long MIX = 0x9E3779B97F4A7C15L;
 
+  /** The upper half of a follower's shape. */
+  private static final long FOLLOWER = 0x5E9F0110L;
+
   /** A number for a plan's operators, tables, columns and functions, whatever its constants. */
   public static long shapeOf(Plan plan) {
     long shape =
@@ -45,5 +48,15 @@ public record WorkKind(Priority priority, long shape) {
   /** The kind of this work over about so many rows, to within a factor of eight. */
   public WorkKind over(long rows) {
     return new WorkKind(priority, shape * MIX + Long.numberOfLeadingZeros(rows) / 3);
+  }
+
+  /** The same work, for a job that follows a table by {@code _seq}. */
+  public WorkKind asFollower() {
+    return new WorkKind(
+        priority, FOLLOWER << Integer.SIZE | Integer.toUnsignedLong(Long.hashCode(shape)));
+  }
+
+  public boolean isFollower() {
+    return shape >>> Integer.SIZE == FOLLOWER;
   }
 }

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import winnow.KnownBug;
 
 class FairQueueTest {
   private static final WorkKind CHEAP = new WorkKind(Priority.NORMAL, 1);
@@ -31,12 +30,20 @@ class FairQueueTest {
   @Test
   void aFollowerKeepsItsShareAmongManyKindsOfReport() {
     IntStream.range(10, 40).forEach(shape -> add(new WorkKind(Priority.NORMAL, shape)));
-    add(CHEAP);
-    serve(3100);
+    add(CHEAP.asFollower());
+    serve(3000);
+    assertThat(served).containsEntry(CHEAP.asFollower(), 1500L * 64);
+  }
 
-    long all = served.values().stream().mapToLong(Long::longValue).sum();
-    String bug = "the follower's share";
-    KnownBug.shows(bug, () -> assertThat(served.get(CHEAP)).as(bug).isGreaterThan(all / 10));
+  @Test
+  void followersOfAnyNumberOfKindsLeaveReportsHalfAndOutrankNoHigherPriority() {
+    IntStream.range(10, 40)
+        .forEach(shape -> add(new WorkKind(Priority.NORMAL, shape).asFollower()));
+    WorkKind high = new WorkKind(Priority.HIGH, 1);
+    add(CHEAP);
+    add(high);
+    serve(3000);
+    assertThat(served).containsEntry(high, 2400L * 64).containsEntry(CHEAP, 300L * 64).hasSize(32);
   }
 
   @Test
