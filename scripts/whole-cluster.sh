@@ -24,7 +24,7 @@ beside() {
 }
 
 main_job() {
-  bench --rate $rate --batch 80000 --pipeline 4 --poll 250 --readers $readers --active $active "$@"
+  bench --rate $rate --batch 80000 --pipeline 20 --linger 250 --poll 250 --readers $readers --active $active "$@"
 }
 
 # await WHAT QUERY: asks until the query is true, and says how long that took.

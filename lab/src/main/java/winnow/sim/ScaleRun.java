@@ -73,7 +73,7 @@ final class ScaleRun {
   ScaleRun(long seed, int nodes, Map<String, String> settings) {
     Map<String, String> all = new HashMap<>(settings);
     all.putIfAbsent("sim.memoryBytes", String.valueOf(8 << 20));
-    all.put("extent.rows", String.valueOf(EXTENT_ROWS));
+    all.putIfAbsent("extent.rows", String.valueOf(EXTENT_ROWS));
     random = new SplittableRandom(seed);
     world =
         new World(

@@ -19,6 +19,9 @@ import winnow.query.sql.syntax.Sql;
 
 /** Answers a logged-in client's messages, one after another. */
 final class Conversation {
+  /** A client that pipelines is taken to have stopped after this many transactions on their own. */
+  private static final int LONE_IN_A_PIPELINE = 2;
+
   private final Session session;
   private final Backend backend;
   private final Pipe pipe;
@@ -31,6 +34,7 @@ final class Conversation {
   /** After an error in the extended protocol, messages are dropped up to the next Sync. */
   private boolean skipping;
 
+  private int loneTransactions = LONE_IN_A_PIPELINE;
   private boolean betweenQueries;
   private boolean inString;
   private boolean moreStatements;
@@ -140,14 +144,20 @@ final class Conversation {
     out.complete(tag);
   }
 
-  /** Says whether the answer was put off, which it is for a client that has sent more already. */
+  /**
+   * Says whether the answer was put off, which it is for a client that has sent more already, or
+   * has lately done so. Its next statement may be just behind, and would wait for two answers.
+   */
   private boolean sync(String tag) {
-    if (!in.hasInput() && !out.isHolding()) {
+    boolean alone = !in.hasInput() && !out.isHolding();
+    if (alone && loneTransactions == LONE_IN_A_PIPELINE) {
       session.sync();
       return false;
     }
+    loneTransactions += alone ? 1 : 0;
     CompletableFuture<Long> acknowledgement = session.syncLater();
     if (acknowledgement != null) {
+      loneTransactions = alone ? loneTransactions : 0;
       out.hold(acknowledgement, tag);
     }
     return acknowledgement != null;

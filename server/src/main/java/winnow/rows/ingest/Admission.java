@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which statement goes next, and when. What is admitted but not yet numbered is held to
  * about what is numbered in a second. So under overload the queue forms here, where feeds share by
- * start-time fair queuing, and not in the logs, where a light feed would wait behind a heavy one.
+ * start-time fair queuing, and not in the logs, where a light feed would wait behind a heavy one. A
+ * wait for slow rounds is no such queue, and only a wider window keeps the rate through it.
  */
 final class Admission {
   private static final long AIM_MILLIS = 1_000;
@@ -21,6 +22,9 @@ final class Admission {
 
   /** A large cluster's window starts here, and comes back here while rows are numbered late. */
   private static final long LEAST_SHOWN_WINDOW = 512 << 10;
+
+  /** It may grow to this many times the memory, as far as the rows' packed bytes fit. */
+  private static final int MOST_WIDENING = 4;
 
   /** With this much waiting and under way, senders are limited by the cluster and not by a pace. */
   static final long FLOOD_COST = 32 << 20;
@@ -48,6 +52,7 @@ final class Admission {
   private long waitingCost;
   private long waitingBytes;
   private long admittedCost;
+  private long admittedBytes;
   private long lentCost;
   private long window;
   private long shownWindow = LEAST_SHOWN_WINDOW;
@@ -100,7 +105,8 @@ final class Admission {
   /** The next statement, if there is room for it. It counts until it is released. */
   @Nullable PendingWrite poll(long nowMillis) {
     forgetIdleFeeds(nowMillis);
-    if (waitingCost + admittedCost >= FLOOD_COST) {
+    // A large cluster's rounds are so long that a paced feed has more than that cost under way.
+    if ((startsNarrow ? waitingBytes + admittedBytes : waitingCost + admittedCost) >= FLOOD_COST) {
       floodedUntilMillis = nowMillis + FORGET_MILLIS;
     }
     if (queue.isEmpty() || !hasRoom() || !passesBrake(queue.element().write.cost(), nowMillis)) {
@@ -110,12 +116,14 @@ final class Admission {
     virtualTime = next.start;
     endWait(next.write);
     admittedCost += next.write.cost();
+    admittedBytes += next.write.heapBytes();
     next.write.noteAdmitted(nowMillis, admittedCost);
     return next.write;
   }
 
-  void release(long cost) {
-    admittedCost -= cost;
+  void release(WritePart part) {
+    admittedCost -= part.cost();
+    admittedBytes -= part.heapBytes();
   }
 
   /** Large writes together may have half the window on their way to the holders. */
@@ -138,18 +146,25 @@ final class Admission {
   /**
    * Learns the pace from a write that has been numbered, behind all that was admitted before it.
    * Only a late one narrows the window, so a feed that sends in bursts finds it open.
+   *
+   * @param durableMillis how long its holders took
+   * @param rationed whether the ledger may have left rows waiting. If not, fewer rows would have
+   *     had their numbers no sooner, so the wait for those counts for half of the aim at most.
    */
-  void learn(PendingWrite write, long nowMillis) {
-    long millis = Math.max(1, nowMillis - write.admittedMillis());
+  void learn(PendingWrite write, long durableMillis, boolean rationed, long nowMillis) {
+    long waitedMillis = Math.max(1, nowMillis - write.admittedMillis());
+    long millis =
+        rationed ? waitedMillis : Math.max(durableMillis, Math.min(waitedMillis, AIM_MILLIS / 2));
     long inTime = write.costUnderWay() * AIM_MILLIS / millis;
     boolean late = millis > AIM_MILLIS;
-    window = adjusted(window, LEAST_WINDOW, inTime, late);
-    shownWindow = adjusted(shownWindow, LEAST_SHOWN_WINDOW, inTime, late);
+    window = adjusted(window, LEAST_WINDOW, maxWindow, inTime, late);
+    shownWindow =
+        adjusted(shownWindow, LEAST_SHOWN_WINDOW, MOST_WIDENING * maxWindow, inTime, late);
   }
 
-  private long adjusted(long current, long least, long inTime, boolean late) {
+  private static long adjusted(long current, long least, long most, long inTime, boolean late) {
     long next = late ? Math.min(current, inTime) : Math.max(current, inTime);
-    return Math.min(maxWindow, Math.max(least, next));
+    return Math.min(most, Math.max(least, next));
   }
 
   /** Takes a table's waiting statements out of the queue. */
@@ -182,8 +197,8 @@ final class Admission {
   }
 
   private boolean hasRoom() {
-    return admittedCost + Math.min(lentCost, mostLent()) < window
-        && (!startsNarrow || admittedCost < shownWindow);
+    long room = window - Math.min(lentCost, mostLent());
+    return startsNarrow ? admittedBytes < room && admittedCost < shownWindow : admittedCost < room;
   }
 
   private void forgetIdleFeeds(long nowMillis) {

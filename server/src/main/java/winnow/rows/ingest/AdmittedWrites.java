@@ -20,6 +20,7 @@ final class AdmittedWrites {
   private final List<PendingWrite> numbered = new ArrayList<>();
   private long wholeNumberedMillis = Long.MIN_VALUE;
   private boolean anyRefused;
+  private boolean rationed;
   private LedgerState state;
 
   AdmittedWrites(Admission admission, LedgerState state) {
@@ -49,11 +50,19 @@ final class AdmittedWrites {
     }
   }
 
-  void numbered(WritePart part, long endSeq, long nowMillis) {
+  /** Says whether the ledger may have left rows waiting when it numbered the next ones. */
+  void noteRationed(boolean mayHave) {
+    rationed = mayHave;
+  }
+
+  /**
+   * @param durableMillis how long its holders took
+   */
+  void numbered(WritePart part, long endSeq, long durableMillis, long nowMillis) {
     PendingWrite write = part.write();
     if (!write.isNumbered()) {
       numbered.add(write);
-      admission.learn(write, nowMillis);
+      admission.learn(write, durableMillis, rationed, nowMillis);
       wholeNumberedMillis = write.isWhole() ? nowMillis : wholeNumberedMillis;
     }
     write.partNumbered(endSeq);
@@ -101,7 +110,7 @@ final class AdmittedWrites {
   }
 
   private void release(WritePart part) {
-    admission.release(part.cost());
+    admission.release(part);
     if (!part.write().isOpen()) {
       open.remove(part.write());
       changing.remove(part.write());

@@ -26,7 +26,20 @@ import winnow.verdict.round.Report;
 final class OpenExtent implements Replication.Listener {
   private static final long RETRY_MILLIS = 100;
 
-  private record Placed(StatementPiece piece, int endRow, long sentMillis) {}
+  private static final class Placed {
+    final StatementPiece piece;
+    final int endRow;
+    final long sentMillis;
+
+    /** From being sent to being on all holders. */
+    long durableMillis;
+
+    Placed(StatementPiece piece, int endRow, long sentMillis) {
+      this.piece = piece;
+      this.endRow = endRow;
+      this.sentMillis = sentMillis;
+    }
+  }
 
   private final WriterContext context;
   private final long table;
@@ -218,7 +231,7 @@ final class OpenExtent implements Replication.Listener {
 
   /** Takes back the pieces that are not numbered, in order. */
   List<StatementPiece> withdraw() {
-    List<StatementPiece> pieces = unnumbered.stream().map(Placed::piece).toList();
+    List<StatementPiece> pieces = unnumbered.stream().map(placed -> placed.piece).toList();
     unnumbered.clear();
     return pieces;
   }
@@ -248,6 +261,12 @@ final class OpenExtent implements Replication.Listener {
 
   @Override
   public void durable(int length) {
+    for (Placed placed : unnumbered.reversed()) {
+      if (placed.endRow <= durableRows) {
+        break;
+      }
+      placed.durableMillis = context.host().nowMillis() - placed.sentMillis;
+    }
     durableRows = length;
     report();
     context.atomicWrites().pump();
@@ -266,7 +285,7 @@ final class OpenExtent implements Replication.Listener {
     int[] boundaries =
         unnumbered.stream()
             .takeWhile(placed -> placed.endRow <= durableRows && !placed.piece.isAtomicWrite())
-            .mapToInt(Placed::endRow)
+            .mapToInt(placed -> placed.endRow)
             .toArray();
     if (boundaries.length > 0 && boundaries[boundaries.length - 1] > reportedRows) {
       reportedRows = boundaries[boundaries.length - 1];
@@ -318,7 +337,7 @@ final class OpenExtent implements Replication.Listener {
           part.write().listener().numbered(part.table(), endSeq);
         }
         context.feeds().numbered(part.source(), id, end - part.rows(), end, endSeq);
-        context.admitted().numbered(part, endSeq, context.host().nowMillis());
+        context.admitted().numbered(part, endSeq, placed.durableMillis, context.host().nowMillis());
       }
     }
     if (!unnumbered.isEmpty()

@@ -14,8 +14,6 @@ import winnow.cluster.ledger.catalog.Catalog;
 
 /** A {@link RowWrite} until it is answered. Once it is made, only the writer's loop uses it. */
 final class PendingWrite {
-  private static final int PART_BYTES = 256;
-
   private final long feed;
   private final long arrivalMillis;
   private final boolean whole;
@@ -50,10 +48,7 @@ final class PendingWrite {
     long bytes = 0;
     for (RowWrite.Part part : write.parts()) {
       parts.add(new WritePart(this, part));
-      bytes += PART_BYTES + (part.loose() == null ? 0 : part.loose().sizeBytes());
-      for (byte[] block : part.blocks()) {
-        bytes += block.length;
-      }
+      bytes += parts.getLast().heapBytes();
     }
     heapBytes = bytes;
   }

@@ -21,6 +21,7 @@ final class WritePart {
   private static final int LEAST_ROW_COST = 64;
 
   private static final int STATEMENT_COST = 256;
+  private static final int PART_BYTES = 256;
   private static final int BIG_COST = LogBlock.TARGET_BYTES / 4;
 
   private final PendingWrite write;
@@ -29,6 +30,7 @@ final class WritePart {
   private final int columns;
   private final int rows;
   private final long cost;
+  private final long heapBytes;
   private final @Nullable Batch small;
   private final List<byte[]> blocks;
   private final KeyMinima minima;
@@ -52,6 +54,7 @@ final class WritePart {
     blocks = loose == null || shares ? part.blocks() : LogBlock.encode(loose);
     int count = small == null ? 0 : small.rows();
     long bytes = small == null ? 0 : small.sizeBytes();
+    long held = PART_BYTES + bytes;
     for (byte[] encoded : blocks) {
       LogBlock block = new LogBlock(encoded, 0);
       if (block.columns() != columns) {
@@ -59,12 +62,14 @@ final class WritePart {
       }
       count += block.rows();
       bytes += block.plainBytes();
+      held += encoded.length;
     }
     if (count == 0) {
       throw new IllegalArgumentException("a part has no rows");
     }
     rows = count;
     cost = cost(bytes, count);
+    heapBytes = held;
   }
 
   PendingWrite write() {
@@ -103,6 +108,11 @@ final class WritePart {
   /** What it counts for in admission: its bytes, or more if its rows are narrow. */
   long cost() {
     return cost;
+  }
+
+  /** About what it holds until it is numbered. */
+  long heapBytes() {
+    return heapBytes;
   }
 
   /** The rows, or null if they are in {@link #blocks}. */

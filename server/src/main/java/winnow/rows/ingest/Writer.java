@@ -162,6 +162,7 @@ public final class Writer implements Ingest {
   }
 
   private void follow(LedgerState state) {
+    context.admitted().noteRationed(accounts.isClusterShort(state));
     busy.values().forEach(table -> table.follow(state));
     large.follow(state);
     context.feeds().follow(state);
@@ -213,7 +214,7 @@ public final class Writer implements Ingest {
   private void admit(PendingWrite write) {
     LedgerState latest = context.ledger().state();
     if (!write.vet(latest)) {
-      context.admission().release(write.cost());
+      write.parts().forEach(context.admission()::release);
       write.fail(Objects.requireNonNull(write.refusal()));
       return;
     }

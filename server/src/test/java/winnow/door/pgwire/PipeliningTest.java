@@ -1,5 +1,7 @@
 package winnow.door.pgwire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.door.pgwire.RawClient.message;
 
@@ -16,9 +18,11 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.base.host.MemoryPool;
 import winnow.base.host.Network;
 import winnow.base.value.ByteSink;
 import winnow.door.session.LoneNode;
+import winnow.rows.ingest.RowWrite;
 
 /** A client that sends its next statement before the last is acknowledged. */
 @Timeout(60)
@@ -115,6 +119,56 @@ class PipeliningTest {
     send(insert("u", 4));
     assertThat(read(1)).isEqualTo("CZ");
     assertThat(node.rows()).containsExactly("1", "4");
+  }
+
+  @Test
+  void aPipelineThatHasRunDryGoesOnWithoutAWait() throws Exception {
+    send(insert("t", 1), insert("t", 2));
+    awaitWrites(2);
+    answers.complete(null);
+    assertThat(read(2)).isEqualTo("CZCZ");
+
+    node.answers = new CompletableFuture<>();
+    send(insert("t", 3));
+    awaitWrites(3);
+    send(insert("t", 4));
+    awaitWrites(4);
+    node.answers.complete(null);
+    assertThat(read(2)).isEqualTo("CZCZ");
+  }
+
+  @Test
+  void rowsUnderWayTakeMemoryAtTheirPackedSizeUntilTheyAreNumbered() throws Exception {
+    int statements = 8;
+    int rows = 100_000;
+    List<RowWrite> writes = new CopyOnWriteArrayList<>();
+    node.beforeWrite = writes::add;
+    ByteSink copy = new ByteSink(0);
+    copy.put(message('Q', "COPY t FROM STDIN"));
+    String keys = IntStream.range(0, rows).mapToObj(k -> k + "\n").collect(joining());
+    copy.put(message('d', (Object) keys.getBytes(UTF_8)));
+    copy.put(message('c'));
+    send(insert("t", 1), insert("t", 2));
+    for (int i = 0; i < statements; i++) {
+      client.send(copy.toBytes());
+    }
+    // The session has then let go of the last COPY.
+    send(insert("t", 3), insert("t", 4));
+    awaitWrites(statements + 4);
+
+    MemoryPool pool = node.sessions.memory().waiting();
+    long packedBytes =
+        writes.stream()
+            .flatMap(write -> write.parts().getFirst().blocks().stream())
+            .mapToLong(block -> block.length)
+            .sum();
+    assertThat(packedBytes).isLessThan((long) statements * rows * Long.BYTES / 3);
+    assertThat(pool.usedBytes()).isBetween(packedBytes, packedBytes + (128 << 10));
+
+    writes.forEach(write -> write.listener().numbered(0, 0));
+    assertThat(pool.usedBytes()).isLessThan(64 << 10);
+    answers.complete(null);
+    assertThat(read(statements + 4)).isEqualTo("CZCZ" + "GCZ".repeat(statements) + "CZCZ");
   }
 
   /** A real ledger takes 4 s to refuse each read. */

@@ -30,7 +30,7 @@ class AdmissionTest {
     admission.offer(statement(HEAVY, 2, 10));
     PendingWrite first = admission.poll(0);
     assertThat(admission.poll(0)).isNull();
-    admission.release(first.cost());
+    first.parts().forEach(admission::release);
     assertThat(admission.poll(0).rows()).isEqualTo(2);
   }
 
@@ -42,11 +42,11 @@ class AdmissionTest {
     PendingWrite first = admission.poll(0);
     admission.offer(statement(LIGHT, 11, 100));
     admission.offer(statement(LIGHT, 12, 100));
-    admission.release(first.cost());
+    first.parts().forEach(admission::release);
     List<Integer> order = new ArrayList<>();
     for (PendingWrite next = admission.poll(0); next != null; next = admission.poll(0)) {
       order.add(next.rows());
-      admission.release(next.cost());
+      next.parts().forEach(admission::release);
     }
     assertThat(order).containsExactly(11, 12, 2, 3, 4);
   }
@@ -59,6 +59,22 @@ class AdmissionTest {
     assertThat(admitBurst(wide, 120_000, 400)).isEqualTo(7);
     assertThat(admitBurst(wide, 180_000, 400)).isEqualTo(18);
     assertThat(admitBurst(wide, 240_000, 400)).isEqualTo(20);
+  }
+
+  @Test
+  void slowRoundsNarrowTheWindowOnlyIfRowsQueueForThemOrForTheirHolders() {
+    Admission large = new Admission(48 << 20);
+    large.startNarrow(true);
+    List<Integer> admitted = new ArrayList<>();
+    for (int burst = 0; burst < 6; burst++) {
+      admitted.add(admitBurst(large, burst * 60_000L, 3_000, 100, false));
+    }
+    assertThat(admitted).containsExactly(1, 2, 4, 8, 16, 20);
+
+    admitBurst(large, 400_000, 3_000, 2_000, false);
+    assertThat(admitBurst(large, 500_000, 3_000, 100, false)).isLessThan(10);
+    admitBurst(large, 600_000, 3_000, 100, true);
+    assertThat(admitBurst(large, 700_000, 3_000, 100, true)).isEqualTo(1);
   }
 
   @Test
@@ -81,16 +97,25 @@ class AdmissionTest {
     assertThat(wide.isFlooded(2_000)).isFalse();
   }
 
-  /** Offers 40 MB in 20 pieces, numbers those that are admitted at once, and counts them. */
   private static int admitBurst(Admission admission, long nowMillis, long numberingMillis) {
+    return admitBurst(admission, nowMillis, numberingMillis, 0, true);
+  }
+
+  /** Offers 40 MB in 20 pieces, numbers those that are admitted at once, and counts them. */
+  private static int admitBurst(
+      Admission admission,
+      long nowMillis,
+      long numberingMillis,
+      long durableMillis,
+      boolean rationed) {
     for (int piece = 0; piece < 20; piece++) {
       admission.offer(statement(HEAVY, 1, 2_000_000 / SCALE));
     }
     List<PendingWrite> admitted =
         Stream.generate(() -> admission.poll(nowMillis)).takeWhile(Objects::nonNull).toList();
     for (PendingWrite write : admitted) {
-      admission.release(write.cost());
-      admission.learn(write, nowMillis + numberingMillis);
+      write.parts().forEach(admission::release);
+      admission.learn(write, durableMillis, rationed, nowMillis + numberingMillis);
     }
     admission.withdraw(TABLE.id());
     return admitted.size();

@@ -88,6 +88,18 @@ public final class PendingRows implements AutoCloseable {
     long addedBytes(Table table) {
       return (long) Long.BYTES * rows * (table.fields().size() - columns);
     }
+
+    /** What it takes on its way to the holders. Blocks are packed. */
+    long heapBytes() {
+      long held = loose == null ? 0 : PendingRows.heapBytes(loose);
+      for (byte[] block : blocks) {
+        held += BYTES_PER_ARRAY + block.length;
+      }
+      for (Spool.Piece piece : spooled) {
+        held += BYTES_PER_ARRAY + piece.length();
+      }
+      return held;
+    }
   }
 
   /** A batch, and its log blocks if it is large enough to have its own. */

@@ -1,12 +1,15 @@
 package winnow.door.session.transaction;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import winnow.base.host.MemoryPool;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.door.session.transaction.PendingRows.Chunk;
+import winnow.rows.ingest.RowWrite;
 
 /**
  * A session's commits that have not been answered, while it goes on with its next statements. The
@@ -21,6 +24,9 @@ final class PipelinedWrites {
   /** A large cluster's acknowledgements take about four times as long. */
   private static final long LARGE_CLUSTER_MAX_BYTES = 4 * MAX_BYTES;
 
+  /** A still larger one judges about this much for each node in 5 s, even if all keys are old. */
+  private static final long BYTES_PER_NODE = 1 << 20;
+
   private static final long BYTES_PER_WRITE = 1024;
   private static final long NO_TABLE = -1;
 
@@ -29,7 +35,7 @@ final class PipelinedWrites {
 
   /** Hands a write to the writer. */
   interface Write {
-    CompletableFuture<Long> start(boolean whole);
+    CompletableFuture<Long> start(boolean whole, RowWrite.Listener listener);
   }
 
   /** Completes with the write's acknowledgement, or with 0 if it failed. */
@@ -58,16 +64,20 @@ final class PipelinedWrites {
   }
 
   /**
-   * Starts a write once there is room for it.
+   * Starts a write once there is room for it. Its rows count against the node's memory at their
+   * packed size, until they are numbered and the writer lets go of them.
    *
    * @param timeoutMillis 0 for none
    */
-  CompletableFuture<Long> start(long tableId, long rowBytes, long timeoutMillis, Write write) {
+  CompletableFuture<Long> start(long tableId, List<Chunk> rows, long timeoutMillis, Write write) {
     WinnowException.await(givenUp);
-    long cost = BYTES_PER_WRITE + rowBytes;
+    long cost = BYTES_PER_WRITE + RowCommit.bytes(rows);
+    long heapBytes = BYTES_PER_WRITE;
+    for (Chunk chunk : rows) {
+      heapBytes += chunk.heapBytes();
+    }
     boolean changesTable = table != NO_TABLE && tableId != table;
     boolean whole = changesTable || bytesSinceChange < SETTLED_BYTES;
-    long mostBytes = node.host().patience().isLargeCluster() ? LARGE_CLUSTER_MAX_BYTES : MAX_BYTES;
     MemoryPool pool = node.memory().waiting();
     MemoryPool.Claim memory = pool.claim(0);
     try {
@@ -75,14 +85,16 @@ final class PipelinedWrites {
       while (!isEmpty()
           && (whole != sentWhole
               || (changesTable && !node.ingest().hasRoomForChangeOfTable())
-              || bytes + cost > mostBytes
-              || !memory.tryResize(cost, pool.capacityBytes() / 2))) {
+              || bytes + cost > mostBytes()
+              || !memory.tryResize(heapBytes, pool.capacityBytes() / 2))) {
         awaitOldest();
       }
       outage.refuseWhileItLasts();
       long startMillis = node.host().nowMillis();
+      RowWrite.Listener onNumbered =
+          (_, _) -> memory.tryResize(Math.min(memory.heldBytes(), BYTES_PER_WRITE));
       CompletableFuture<Long> answer =
-          write.start(whole).whenComplete((_, _) -> outage.noteWriteSince(startMillis));
+          write.start(whole, onNumbered).whenComplete((_, _) -> outage.noteWriteSince(startMillis));
       CompletableFuture<Long> ended = answer.exceptionally(_ -> 0L);
       var _ = ended.thenRun(memory::close);
       sent.add(new Sent(ended, cost));
@@ -98,6 +110,13 @@ final class PipelinedWrites {
       memory.close();
       throw failure;
     }
+  }
+
+  private long mostBytes() {
+    int nodes = node.ledger().state().cluster().active().size();
+    return node.host().patience().isLargeCluster()
+        ? Math.max(LARGE_CLUSTER_MAX_BYTES, nodes * BYTES_PER_NODE)
+        : MAX_BYTES;
   }
 
   /** Notes a write that was cancelled too late to stop it. No later one may pass it. */

@@ -328,8 +328,7 @@ public final class Transaction {
             && !session.variables().haveChanged();
     long id = onlyRows ? written().iterator().next() : 0;
     List<PendingRows.Chunk> chunks = onlyRows ? rows().chunks().get(id) : null;
-    long bytes = chunks == null ? 0 : RowCommit.bytes(chunks);
-    if (chunks == null || bytes > RowCommit.SMALL_BYTES) {
+    if (chunks == null || RowCommit.bytes(chunks) > RowCommit.SMALL_BYTES) {
       sync();
       return null;
     }
@@ -338,13 +337,19 @@ public final class Transaction {
       if (table == null) {
         throw Conflicts.droppedMeanwhile();
       }
-      RowCommit writer = new RowCommit(node, session.id(), rows, permit(), RowWrite.Listener.NONE);
+      RowWrite.Permit permit = permit();
       long timeoutMillis =
           LongStream.of(session.variables().timeoutMillis(), Backend.currentLimitMillis())
               .filter(limit -> limit > 0)
               .min()
               .orElse(0);
-      return pipelined.start(id, bytes, timeoutMillis, whole -> writer.start(table, chunks, whole));
+      return pipelined.start(
+          id,
+          chunks,
+          timeoutMillis,
+          (whole, listener) ->
+              new RowCommit(node, session.id(), rows, permit, listener)
+                  .start(table, chunks, whole));
     } finally {
       finish(true);
     }

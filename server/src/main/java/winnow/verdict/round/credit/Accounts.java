@@ -13,6 +13,8 @@ import winnow.base.host.Loop;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Order;
+import winnow.cluster.ledger.Round;
 
 /**
  * The {@link Account}s of one writer's feeds or, on the leader, of the feeds whose large
@@ -36,6 +38,9 @@ public final class Accounts {
   private static final int MOST_IDLE_ACCOUNTS = 10_000;
   private static final long SWEEP_MILLIS = 1_000;
 
+  /** A writer's estimate of the cluster's credit is rough, so this much of it counts as all. */
+  private static final double SPENT_SHARE = 0.75;
+
   private record Numbered(Account account, int rows, long endSeq, long atMillis) {}
 
   private record Repaid(Account account, long numberedMillis, boolean cold) {}
@@ -47,6 +52,7 @@ public final class Accounts {
   private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
   private final PriorityQueue<Numbered> unjudged =
       new PriorityQueue<>(Comparator.comparingLong(Numbered::endSeq));
+  private final Credit clusterCredit = new Credit();
   private volatile Terms terms;
 
   public Accounts(Host host, Ledger ledger, Loop loop) {
@@ -97,6 +103,21 @@ public final class Accounts {
    */
   public CompletableFuture<Long> whenPrompt(long endSeq) {
     return acknowledgements.await(endSeq, terms()).thenApply(_ -> endSeq);
+  }
+
+  /**
+   * Whether the leader seems to have used up its {@link Grants} in this state, so that durable rows
+   * may be queueing for their numbers. Call it for the states in their order.
+   */
+  public boolean isClusterShort(LedgerState state) {
+    Order order = state.order();
+    long credit =
+        clusterCredit.keys(order.watermark(), host.nowMillis(), terms().leastRows(), terms);
+    long largestRound = order.numbered() - order.sealed();
+    for (Round round : order.uncovered()) {
+      largestRound = Math.max(largestRound, round.rows());
+    }
+    return Math.max(order.numbered() - order.watermark(), 2 * largestRound) >= SPENT_SHARE * credit;
   }
 
   /** Repays the feeds whose rows this state covers. */

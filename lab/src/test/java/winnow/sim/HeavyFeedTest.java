@@ -1,0 +1,55 @@
+package winnow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import winnow.base.row.Batch;
+import winnow.base.row.LongColumn;
+
+/** One feed at a tenth of the heaviest's rate, on a large cluster. All times are simulated. */
+class HeavyFeedTest {
+  private static final int NODES = 40;
+  private static final int STATEMENT_ROWS = 5_000;
+  private static final int GAP_MILLIS = 200;
+  private static final int EXTENT_ROWS = 100_000;
+
+  private ScaleRun run;
+  private SimNode writer;
+  private long sentRows;
+
+  @Test
+  void itKeepsItsRateThoughEachRoundTakesLong() {
+    start(Map.of("order.paceMillis", "1500", "order.cutMillis", "0"));
+
+    run.world.runFor(30_000);
+
+    assertThat(sentRows - run.state().watermark())
+        .as("the rows that are not readable")
+        .isLessThan(STATEMENT_ROWS * 5_000L / GAP_MILLIS);
+    assertThat(run.toAcknowledge.getMaxValue()).isLessThan(5_000);
+  }
+
+  private void start(Map<String, String> settings) {
+    Map<String, String> all = new HashMap<>(settings);
+    all.put("sim.memoryBytes", String.valueOf(80 << 20));
+    all.put("order.windowRows", "1000000");
+    all.put("extent.rows", String.valueOf(EXTENT_ROWS));
+    run = new ScaleRun(1, NODES, all);
+    writer = run.world.nodes().get(20);
+    send();
+  }
+
+  private void send() {
+    run.world.after(GAP_MILLIS, this::send);
+    long sentMillis = run.world.nowMillis();
+    sentRows += STATEMENT_ROWS;
+    Batch keys = Batch.of(LongColumn.of(run.world.random().longs(STATEMENT_ROWS).toArray()));
+    var _ =
+        run.servicesOf(writer)
+            .ingest()
+            .write(0, run.table(), keys)
+            .thenRun(() -> run.toAcknowledge.recordValue(run.world.nowMillis() - sentMillis));
+  }
+}
