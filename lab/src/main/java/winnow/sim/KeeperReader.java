@@ -79,8 +79,7 @@ final class KeeperReader {
       return CompletableFuture.completedFuture(groups);
     }
     KeptLayout layout = projection.layout();
-    List<Integer> keepers =
-        GroupKeepers.of(state.cluster(), layout.shown().table(), slice, projection.slices());
+    List<Integer> keepers = GroupKeepers.of(state.cluster(), projection, slice);
     keeper = keepers.isEmpty() ? 1 : keepers.get(rank % keepers.size());
     read = host.random().nextLong() | 1;
     GroupMessages.Open open =

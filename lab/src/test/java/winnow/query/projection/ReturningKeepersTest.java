@@ -102,7 +102,14 @@ class ReturningKeepersTest {
         new GroupMessages.Open("groups", WantedGroups.ALL, Expr.Literal.TRUE, page, 0, 0, 0, 0, 1);
     long start = world.nowMillis();
     var notes = new KeeperRace.Notes();
-    var race = new KeeperRace(calls, calls.keepersOf(TABLE, 0, 1), open, notes).winner();
+    var race =
+        new KeeperRace(
+                calls,
+                calls.promptFirst(
+                    GroupKeepers.of(world.consensus().state().cluster(), TABLE, 0, 1)),
+                open,
+                notes)
+            .winner();
     world.runUntil(race::isDone, 2 * COLD_MILLIS);
     assertThat(notes.asked).contains(warm.getFirst());
     return world.nowMillis() - start;

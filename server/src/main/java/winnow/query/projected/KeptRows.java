@@ -126,7 +126,7 @@ public final class KeptRows implements Rereadable {
             new SliceRead(
                 calls,
                 query.execution(),
-                table,
+                asked.view,
                 part,
                 left ->
                     new GroupMessages.Open(

@@ -2,20 +2,26 @@ package winnow.query.projection;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import winnow.base.row.SqlState;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.View;
+import winnow.cluster.overlay.Routes;
 
 /**
  * Which nodes keep a slice of a projection, and under what name. A table's projections that have as
- * many slices share their keepers, and so their steps.
+ * many slices share their keepers, and so their steps. Those that take {@link SplitStep}s have no
+ * step to share, and each has another of the three go first.
  */
 public final class GroupKeepers {
   private record Family(long table, int slices) {}
@@ -30,20 +36,35 @@ public final class GroupKeepers {
   private GroupKeepers() {}
 
   /** Those that should keep it now, in the order in which they are asked. */
-  public static List<Integer> of(Cluster cluster, long table, int slice, int slices) {
+  public static List<Integer> of(Cluster cluster, Projections.Entry projection, int slice) {
+    List<Integer> usual = usual(cluster, projection, slice);
+    return of(cluster, projection.layout().shown().table(), slice, projection.slices()).stream()
+        .sorted(
+            Comparator.comparingInt(
+                node -> usual.contains(node) ? usual.indexOf(node) : usual.size()))
+        .toList();
+  }
+
+  /** The same for the first of a table's projections that have so many slices. */
+  static List<Integer> of(Cluster cluster, long table, int slice, int slices) {
     return deal(cluster, table, slices).present().get(slice);
   }
 
   /** Those that would keep it if all were up. */
-  public static List<Integer> usual(Cluster cluster, long table, int slice, int slices) {
-    return deal(cluster, table, slices).usual().get(slice);
+  static List<Integer> usual(Cluster cluster, Projections.Entry projection, int slice) {
+    long table = projection.layout().shown().table();
+    List<Integer> keepers =
+        new ArrayList<>(deal(cluster, table, projection.slices()).usual().get(slice));
+    if (SplitStep.suits(projection) && cluster.active().size() > Routes.SMALL_MEMBERS) {
+      Collections.rotate(keepers, -projection.turn());
+    }
+    return keepers;
   }
 
   /** The keepers of all its slices. */
   public static Stream<List<Integer>> of(Cluster cluster, Projections.Entry projection) {
-    return deal(cluster, projection.layout().shown().table(), projection.slices())
-        .present()
-        .stream();
+    return IntStream.range(0, projection.slices())
+        .mapToObj(slice -> of(cluster, projection, slice));
   }
 
   private static SliceDeal deal(Cluster cluster, long table, int slices) {

@@ -158,14 +158,12 @@ final class GroupKeeping {
   }
 
   private void place(Projections.Entry projection, LedgerState state) {
-    long table = projection.layout().shown().table();
     int self = keeper.ledger().self();
     for (int slice = 0; slice < projection.slices(); slice++) {
       String name = GroupKeepers.nameOf(projection.layout(), slice, projection.slices(), state);
-      List<Integer> keepers = GroupKeepers.of(state.cluster(), table, slice, projection.slices());
+      List<Integer> keepers = GroupKeepers.of(state.cluster(), projection, slice);
       if (keepers.contains(self) || kept.containsKey(name) || found.contains(name)) {
-        boolean isUsual =
-            GroupKeepers.usual(state.cluster(), table, slice, projection.slices()).contains(self);
+        boolean isUsual = GroupKeepers.usual(state.cluster(), projection, slice).contains(self);
         placed.put(name, new Placed(projection, slice, keepers, isUsual));
       }
     }
@@ -196,6 +194,7 @@ final class GroupKeeping {
     }
     KeptSlice slice = kept.get(name);
     if (slice != null) {
+      slice.projection = place.projection;
       slice.keepers = place.keepers;
     }
   }

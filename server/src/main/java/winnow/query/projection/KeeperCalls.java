@@ -158,9 +158,13 @@ public final class KeeperCalls {
   }
 
   /** A slice's keepers that seem up, in the order in which to ask them. */
-  List<Integer> keepersOf(long table, int slice, int slices) {
+  List<Integer> keepersOf(Projections.Entry projection, int slice) {
+    return promptFirst(GroupKeepers.of(ledger.state().cluster(), projection, slice));
+  }
+
+  List<Integer> promptFirst(List<Integer> all) {
     Cluster cluster = ledger.state().cluster();
-    List<Integer> keepers = new ArrayList<>(GroupKeepers.of(cluster, table, slice, slices));
+    List<Integer> keepers = new ArrayList<>(all);
     keepers.removeIf(node -> !seemsUp(node));
     keepers.sort(Comparator.comparing(node -> cluster.lags(node) || isOutrun(node)));
     return keepers;

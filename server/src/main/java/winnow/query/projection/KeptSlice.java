@@ -84,6 +84,9 @@ final class KeptSlice {
   /** Is raised when this node gives it up. */
   final StopSignal dropped = new StopSignal();
 
+  /** Only its turn among the keepers may change. */
+  Projections.Entry projection;
+
   /** In the order in which readers ask them. This node may no longer be one. */
   List<Integer> keepers = List.of();
 
@@ -163,6 +166,7 @@ final class KeptSlice {
     this.keeper = keeper;
     this.slice = slice;
     this.name = name;
+    this.projection = projection;
     id = projection.id();
     isLearnt = projection.isLearnt();
     layout = projection.layout();

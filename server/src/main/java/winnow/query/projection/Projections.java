@@ -45,11 +45,12 @@ public final class Projections {
    * @param id that of its view or its index, or the negative of a {@link LearntProjection}'s. A
    *     restored view's is negative too.
    * @param slices a power of two
+   * @param turn how many of its table's projections before it have as many, and so its keepers
    */
-  public record Entry(long id, KeptLayout layout, int slices, boolean isLearnt) {
+  public record Entry(long id, KeptLayout layout, int slices, boolean isLearnt, int turn) {
     /** A declared one. */
     public Entry(long id, KeptLayout layout, int slices) {
-      this(id, layout, slices, false);
+      this(id, layout, slices, false, 0);
     }
   }
 
@@ -170,9 +171,10 @@ public final class Projections {
       Known next, long id, int slices, Map<Long, KeptLayout> planned, Supplier<KeptLayout> plan) {
     try {
       KeptLayout layout = planned.computeIfAbsent(id, _ -> plan.get());
-      next.byTable
-          .computeIfAbsent(layout.shown().table(), _ -> new ArrayList<>())
-          .add(new Entry(id, layout, slices, next.learnt.containsKey(-id)));
+      List<Entry> all =
+          next.byTable.computeIfAbsent(layout.shown().table(), _ -> new ArrayList<>());
+      int turn = (int) all.stream().filter(other -> other.slices == slices).count();
+      all.add(new Entry(id, layout, slices, next.learnt.containsKey(-id), turn));
     } catch (RuntimeException failure) {
       next.failures.put(id, faultOf(id, WinnowException.of(failure)));
     }

@@ -47,7 +47,7 @@ final class RemoteRead implements AutoCloseable {
 
   /** Whether its keeper is at work on it, so that another would be no quicker. */
   boolean isBusy() {
-    return calls.nowMillis() - busyMillis < SILENT_MILLIS;
+    return calls.nowMillis() - busyMillis < calls.host.patience().forSize(SILENT_MILLIS);
   }
 
   /** Whether its keeper has been at work on it since its last answer. */

@@ -198,7 +198,7 @@ public final class RunFolder {
         bytes += block.sizeBytes();
         if (bytes > memory.capacityBytes() / LARGEST_PART
             || !(reserveSpare(claim, bytes)
-                || (bytes <= replacedBytes && reserve(claim, bytes, Long.MAX_VALUE, true)))) {
+                || (bytes <= replacedBytes && reserveInPlaceOfParts(claim, bytes)))) {
           Batches all = Streams.concat(2, part -> part == 0 ? Batches.of(held) : blocks);
           GroupRun run = writeFile(null, span, all, replacedBytes > 0);
           claim.close();
@@ -218,6 +218,14 @@ public final class RunFolder {
   /** For what can be done without. It leaves an eighth of the memory to new indexes. */
   private boolean reserveSpare(MemoryPool.Claim claim, long bytes) {
     return reserve(claim, bytes, memory.capacityBytes() / 8 * 7, false);
+  }
+
+  /**
+   * Readers may keep the parts for long, and no new run would find room for its index meanwhile.
+   */
+  private boolean reserveInPlaceOfParts(MemoryPool.Claim claim, long bytes) {
+    return (bytes <= LEAST_RUN_BYTES || !hasRoomOnDisk())
+        && reserve(claim, bytes, Long.MAX_VALUE, true);
   }
 
   private boolean reserve(MemoryPool.Claim claim, long bytes, long ceilingBytes, boolean isNeeded) {

@@ -104,7 +104,7 @@ final class ServedReads {
       keeper
           .loop()
           .after(
-              BUSY_MILLIS,
+              keeper.host().patience().forSize(BUSY_MILLIS),
               () -> {
                 isWatching = false;
                 look();

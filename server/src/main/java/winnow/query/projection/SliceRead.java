@@ -35,7 +35,7 @@ public final class SliceRead implements AutoCloseable {
 
   private final KeeperCalls calls;
   private final Execution execution;
-  private final long table;
+  private final Projections.Entry projection;
   private final Function<WantedGroups, GroupMessages.Open> request;
   private final Plan plan;
   private final ArrayDeque<Page> ahead = new ArrayDeque<>(0);
@@ -60,12 +60,12 @@ public final class SliceRead implements AutoCloseable {
   public SliceRead(
       KeeperCalls calls,
       Execution execution,
-      long table,
+      Projections.Entry projection,
       WantedGroups wanted,
       Function<WantedGroups, GroupMessages.Open> request) {
     this.calls = calls;
     this.execution = execution;
-    this.table = table;
+    this.projection = projection;
     this.request = request;
     left = wanted;
     plan = request.apply(wanted).page().plan();
@@ -73,7 +73,7 @@ public final class SliceRead implements AutoCloseable {
   }
 
   private KeeperRace startRace() {
-    List<Integer> keepers = calls.keepersOf(table, left.slice(), left.slices());
+    List<Integer> keepers = calls.keepersOf(projection, left.slice());
     // One that has failed a page may only have closed the read, and one that is late has it open.
     if (keepers.remove(/* element */ (Integer) keeper) && ahead.element().rows.isDone()) {
       keepers.add(keeper);

@@ -71,7 +71,7 @@ final class SplitCall {
     List<Standby> all = new ArrayList<>();
     for (int each = 0; each < slice.slices; each++) {
       String name = GroupKeepers.nameOf(slice.layout, each, slice.slices, state);
-      GroupKeepers.usual(state.cluster(), slice.table(), each, slice.slices).stream()
+      GroupKeepers.usual(state.cluster(), slice.projection, each).stream()
           .skip(1)
           .forEach(node -> all.add(new Standby(node, name)));
     }

@@ -67,10 +67,14 @@ final class SplitStep implements AutoCloseable {
     Arrays.stream(cuts).skip(1).forEach(_ -> gains.add(new ArrayList<>()));
   }
 
-  /** Whether a slice that is not far behind does well to take such steps. */
+  /** Whether a projection takes such steps, in a large cluster. */
+  static boolean suits(Projections.Entry projection) {
+    return projection.slices() > 1 && !projection.layout().subtracts();
+  }
+
+  /** Whether a slice of one does, since it is not far behind. */
   static boolean suits(Keeper keeper, KeptSlice slice, LedgerState state) {
-    return slice.slices > 1
-        && !slice.layout.subtracts()
+    return suits(slice.projection)
         && state.watermark() - slice.nextStart() <= MOST_RUNS_BEHIND * keeper.runRows();
   }
 

@@ -10,10 +10,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import winnow.base.row.Type;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.raft.Clusters;
+import winnow.query.exec.Typing;
+import winnow.query.plan.Expr;
+import winnow.query.plan.Plan;
 
 class GroupKeepersTest {
   private static final int TABLES = 20;
@@ -37,6 +41,30 @@ class GroupKeepersTest {
       }
       assertThat(kept.entrySet()).allMatch(node -> node.getCount() <= most);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 4, 12", "60, 1, 1", "30, 4, 4"})
+  void threeProjectionsHaveTheSameFirstKeepersOnlyIfTheyShareSteps(
+      int nodes, int slices, int firsts) {
+    Cluster cluster = Clusters.inZones("abc".repeat(nodes / 3)).cluster();
+    KeptAggregate counts =
+        new KeptAggregate(
+            1,
+            Plan.Mode.WINNERS,
+            List.of(),
+            List.of(new Expr.Ref(1, Type.INT8)),
+            List.of(Typing.aggregate("count")));
+    assertThat(
+            IntStream.range(0, 3)
+                .mapToObj(
+                    turn ->
+                        new Projections.Entry(
+                            turn, new KeptLayout(turn, counts, "UTC"), slices, false, turn))
+                .flatMap(projection -> GroupKeepers.of(cluster, projection))
+                .map(List::getFirst)
+                .distinct())
+        .hasSize(firsts);
   }
 
   @Test

@@ -243,6 +243,24 @@ class RunStackTest {
   }
 
   @Test
+  void readersThatHoldThePartsOfMergesLeaveRoomForNewRuns() {
+    try (ModelledStack kept = open(1 << 20)) {
+      List<GroupRun> held = new ArrayList<>();
+      do {
+        held.add(kept.run(held.size() + 1, held.size() + 2, more(200), List.of()));
+      } while (held.getLast().file() == null);
+      for (int first = 0; first < 30; first++) {
+        List<GroupRun> parts = List.copyOf(held.subList(first, first + 2));
+        GroupRun.Span span = new GroupRun.Span(first + 1, first + 3, Bookmark.NONE);
+        held.add(kept.folder.write(ModelledStack.NAME, span, kept.merge.readAll(parts), parts));
+      }
+      held.add(kept.run(1000, 1001, more(200), List.of()));
+      assertThat(held.getLast().groups()).isPositive();
+      held.forEach(GroupRun::release);
+    }
+  }
+
+  @Test
   void mergesFreeAMemoryThatRunsHaveFilled() {
     try (ModelledStack kept = open(256 << 10)) {
       kept.stack.add(kept.run(0, 1, more(100), List.of()), 0);

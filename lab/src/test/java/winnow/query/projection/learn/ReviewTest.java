@@ -142,7 +142,7 @@ class ReviewTest {
 
     world.addNodes(20);
     world.runFor(5000);
-    assertThat(requireNonNull(review.successor(state(), now)).slices()).isEqualTo(2);
+    assertThat(requireNonNull(review.successor(state(), now)).slices()).isEqualTo(4);
     report(id, state().watermark(), 1000, 0);
     assertThat(review.successor(state(), now)).as("with few groups").isNull();
   }

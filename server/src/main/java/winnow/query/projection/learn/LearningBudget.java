@@ -10,6 +10,7 @@ import winnow.base.host.Host;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.ProjectionCommand;
+import winnow.cluster.overlay.Routes;
 import winnow.query.plan.Plan;
 import winnow.query.projection.GroupKeepers;
 
@@ -35,7 +36,10 @@ final class LearningBudget {
   private static final double SLICE_OF_MACHINE = 0.25;
 
   /** Rows and readers grow with the cluster, and one keeper can serve those of so many machines. */
-  private static final int MACHINES_PER_SLICE = 24;
+  private static final int MACHINES_PER_SLICE = 12;
+
+  /** With more, most of a keeper's cost of a read is that of the call, which no slice spares it. */
+  private static final int MOST_SLICES_FOR_TRAFFIC = 16;
 
   /** A smaller slice would cost its readers more in calls than it spares its keeper. */
   private static final long LEAST_SLICE_BYTES = 8 << 10;
@@ -80,8 +84,8 @@ final class LearningBudget {
   private static int slicesForTraffic(Plan.Mode mode, long bytes, Cluster cluster) {
     long slices =
         Math.min(GroupKeepers.machines(cluster) / MACHINES_PER_SLICE, bytes / LEAST_SLICE_BYTES);
-    return mode == Plan.Mode.WINNERS
-        ? Integer.highestOneBit(Math.clamp(slices, 1, MOST_SLICES))
+    return mode == Plan.Mode.WINNERS && cluster.active().size() > Routes.SMALL_MEMBERS
+        ? Integer.highestOneBit(Math.clamp(slices, 1, MOST_SLICES_FOR_TRAFFIC))
         : 1;
   }
 
