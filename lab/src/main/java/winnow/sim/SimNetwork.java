@@ -51,6 +51,7 @@ public final class SimNetwork implements Network {
 
   private final Map<Link, Long> usedMillis = new HashMap<>();
   private final Multiset<String> dials = HashMultiset.create();
+  private final Multiset<String> kinds = HashMultiset.create();
   private long messages;
   private long bytes;
 
@@ -70,6 +71,11 @@ public final class SimNetwork implements Network {
   /** The links that a real network would have opened, by the class of their first message. */
   public Multiset<String> dials() {
     return dials;
+  }
+
+  /** The messages and requests between this process and others, either way, by their class. */
+  public Multiset<String> kinds() {
+    return kinds;
   }
 
   public long bytes() {
@@ -159,6 +165,10 @@ public final class SimNetwork implements Network {
       if (target.isRunning()) {
         target.host().spend(HANDSHAKE_MICROS);
       }
+    }
+    if (node != host.id() && target.isRunning()) {
+      kinds.add(message.getClass().getSimpleName());
+      target.host().network().kinds.add(message.getClass().getSimpleName());
     }
     ByteBuf encoded = encode(message.getClass(), message);
     Runnable refuse =

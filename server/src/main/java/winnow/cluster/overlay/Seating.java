@@ -235,9 +235,12 @@ public final class Seating {
    */
   public int relayOf(int node) {
     Member member = cluster.member(node);
+    return member == null || member.voter() ? node : relayOfRowOf(node);
+  }
+
+  /** The same, except that a voter has its row's too. */
+  public int relayOfRowOf(int node) {
     int row = rowOf(node);
-    return row < 0 || member == null || member.voter() || relayByRow[row] == Network.NOBODY
-        ? node
-        : relayByRow[row];
+    return row < 0 || relayByRow[row] == Network.NOBODY ? node : relayByRow[row];
   }
 }

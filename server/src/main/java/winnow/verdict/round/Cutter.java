@@ -11,8 +11,9 @@ import winnow.verdict.round.credit.Pace;
 
 /**
  * Decides which rows the leader's next entry numbers, and whether it makes a round. A cut costs
- * only the voters and its writers, so rows are numbered onto the order's tail at once. A round
- * costs every node, so the tail becomes one only at the {@link Pace}.
+ * only the voters and its writers, so a small cluster numbers rows onto the order's tail at once. A
+ * round costs every node, so the tail becomes one only at the {@link Pace}. A large cluster makes
+ * no cuts: they would be most of its leader's work, and bring no acknowledgement forward.
  *
  * <p>Rows in the tail become readable only with all of it. So it never grows beyond what cold
  * shards judge in the promised time. Rows that do not fit wait for a round of their own.
@@ -22,9 +23,7 @@ final class Cutter {
   private static final int OPEN_ROUNDS = 2;
 
   /** Each slice costs every node a little, so beyond this many, rows wait for the round. */
-  private static final double SLICES_PER_MILLI = 2.5;
-
-  private static final int SLICES_IN_ANY_ROUND = 128;
+  private static final int MOST_SLICES = 128;
 
   /** Cuts are extra work, so for a while after a round has taken this long, there are none. */
   private static final long SLOW_ROUND_MILLIS = 750;
@@ -48,7 +47,6 @@ final class Cutter {
   private final Previews previews;
   private long roundMillis = Long.MIN_VALUE / 2;
   private long spacingMillis;
-  private boolean hasCovered;
   private long awaitedSeq;
   private long slowAtMillis = Long.MIN_VALUE / 2;
 
@@ -70,19 +68,21 @@ final class Cutter {
 
   /** Notes how long a round took until it had all its verdicts. */
   void covered(long tookMillis, long now) {
-    hasCovered = true;
     noteWait(tookMillis, now);
   }
 
-  /** Whether entries may come between rounds. A large cluster must first show that it has time. */
-  boolean isQuick(Pace pace, long now) {
-    return pace.cutMillis() > 0
-        && (hasCovered || !pace.large())
-        && now - slowAtMillis > CAUTION_MILLIS;
+  /** The least time from an entry to the next. A large cluster covers each round at once. */
+  long gapMillis(LedgerState state, long now) {
+    Pace pace = grants.pace(state);
+    if (pace.large()) {
+      return 0;
+    }
+    return isQuick(pace, now) ? pace.cutMillis() : pace.millisAfter(state.order().uncovered());
   }
 
-  private static double mostSlices(Pace pace) {
-    return Math.max(SLICES_IN_ANY_ROUND, SLICES_PER_MILLI * pace.mostMillis());
+  /** Whether entries may come between rounds. */
+  private boolean isQuick(Pace pace, long now) {
+    return pace.cutMillis() > 0 && now - slowAtMillis > CAUTION_MILLIS;
   }
 
   private void noteWait(long millis, long now) {
@@ -101,6 +101,9 @@ final class Cutter {
     boolean hasTail = !order.tail().isEmpty();
     long watermark = open.isEmpty() ? order.sealed() : open.getFirst().firstSeq();
     long allowance = grants.rows(state, watermark, waitedMillis);
+    if (pace.large()) {
+      return nextOfLargeCluster(state, open, allowance, now);
+    }
     Numbering rows = intake.choose(state, allowance);
     long count = Intake.rows(rows, state);
     // A tail is begun only with room to grow, or most would end early, each in an extra round.
@@ -121,12 +124,12 @@ final class Cutter {
     }
     boolean fits = isQuick(pace, now) && count <= room;
     blocked = !intake.isEmpty() && (blocked || !fits);
-    if (now < roundDueMillis(state, open) || (pace.large() && open.size() >= OPEN_ROUNDS)) {
-      boolean full = order.tail().size() >= mostSlices(pace);
+    if (now < roundDueMillis(state, open)) {
+      boolean full = order.tail().size() >= MOST_SLICES;
       return blocked || full || rows.isEmpty() ? null : new Cut(intake.serve(rows), false, false);
     }
     boolean afterTail = hasTail && blocked;
-    if (afterTail && (pace.large() || rows.isEmpty())) {
+    if (afterTail && rows.isEmpty()) {
       return new Cut(Numbering.NONE, true, false);
     }
     if (!hasTail && rows.isEmpty()) {
@@ -138,11 +141,38 @@ final class Cutter {
     return new Cut(intake.serve(rows), true, afterTail);
   }
 
+  /** It has a tail only from when it was small, or from a leader of an earlier release. */
+  private @Nullable Cut nextOfLargeCluster(
+      LedgerState state, List<Round> open, long allowance, long now) {
+    boolean covers = open.size() < state.order().uncovered().size();
+    Pace pace = grants.pace(state);
+    // Entries are what the leader pays for. A round that shares one may come up to twice as soon.
+    long dueMillis =
+        covers && open.isEmpty()
+            ? roundMillis + Math.max(spacingMillis / 2, pace.leastMillis() * 3 / 4)
+            : roundDueMillis(state, open);
+    if (open.size() >= OPEN_ROUNDS || now < dueMillis) {
+      return null;
+    }
+    if (!state.order().tail().isEmpty()) {
+      return new Cut(Numbering.NONE, true, false);
+    }
+    Numbering rows = intake.choose(state, allowance);
+    if (rows.isEmpty()) {
+      return null;
+    }
+    roundMillis = now;
+    spacingMillis = pace.millisAfterSlices(rows.lengths().size());
+    return new Cut(intake.serve(rows), true, false);
+  }
+
   /** Writers await their verdicts, so a small cluster that has no round open makes one soon. */
   long roundDueMillis(LedgerState state, List<Round> open) {
     Pace pace = grants.pace(state);
-    boolean soon =
-        blocked || awaitedSeq > state.order().sealed() || (!pace.large() && open.isEmpty());
+    if (pace.large()) {
+      return roundMillis + (open.isEmpty() ? spacingMillis : pace.millisAfter(open));
+    }
+    boolean soon = blocked || awaitedSeq > state.order().sealed() || open.isEmpty();
     return Math.max(
         roundMillis + (soon ? spacingMillis : pace.mostMillis()), previews.eagerWait().dueMillis());
   }

@@ -38,7 +38,7 @@ final class Reporter implements Reports {
   private static final long UNHURRIED_MILLIS = 20;
 
   /** How often a node that gets reports is asked how far behind it is. */
-  private static final long ECHO_MILLIS = 250;
+  private static final long ECHO_MILLIS = 500;
 
   /** A delay up to this is the way there and back, and no queue. */
   private static final long PROMPT_MILLIS = 100;
@@ -71,7 +71,7 @@ final class Reporter implements Reports {
   private final AnswerTimes delays;
   private final ReportBuffer fresh;
   private final ReportBuffer relayed;
-  private long relayedAtEntry;
+  private long relayedMillis = Long.MIN_VALUE / 2;
   private @Nullable Cluster cluster;
 
   private Pace pace;
@@ -86,7 +86,7 @@ final class Reporter implements Reports {
     this.loop = loop;
     this.routes = new Routes(host, ledger);
     this.delays = new AnswerTimes(host.patience()::awakeMillis, ECHO_MILLIS);
-    this.fresh = new ReportBuffer(host, loop, reports -> send(reports, 0));
+    this.fresh = new ReportBuffer(host, loop, this::sendFresh);
     this.relayed = new ReportBuffer(host, loop, this::sendRelayed);
     host.network().serve(Echo.class, loop, (_, _) -> CompletableFuture.completedFuture(true));
     this.pace = Pace.of(ledger.state().cluster(), host.settings());
@@ -107,8 +107,7 @@ final class Reporter implements Reports {
     }
     loop.execute(
         () -> {
-          int relay = routes.seating().relayOf(ledger.self());
-          fresh.add(List.of(report), holdMillis(relay == ledger.self() ? ledger.leader() : relay));
+          fresh.add(List.of(report), ledger.leads() ? 0 : holdMillis(ownRelay()));
           remember(report);
         });
   }
@@ -229,6 +228,20 @@ final class Reporter implements Reports {
     };
   }
 
+  /** A voter's reports join its row's too, or the leader would get a dozen more streams. */
+  private int ownRelay() {
+    return routes.seating().relayOfRowOf(ledger.self());
+  }
+
+  private void sendFresh(List<Report> reports) {
+    int relay = ownRelay();
+    if (routes.isDirect() || ledger.leads() || !routes.seemsUp(relay)) {
+      send(reports, 0);
+    } else {
+      sendAndTime(relay, new Bundle.ToRelay(reports));
+    }
+  }
+
   /** Every other repeat goes another way, so that a stuck relay costs one delay. */
   private void send(List<Report> reports, int attempt) {
     Seating seating = routes.seating();
@@ -271,21 +284,28 @@ final class Reporter implements Reports {
   }
 
   /**
-   * Writers wait for their reports, so those go on at once, but only once for each entry that
-   * arrives. A leader that is slow to make entries so gets few messages.
+   * The leader uses writers' reports once a round, so they go on at once only after a pause. While
+   * a round is open, most can leave with its verdicts. Those wait for the rest of their row's, and
+   * for longer if their round is covered.
    */
   private void relay(List<Report> reports) {
-    boolean hurried =
-        pace().cutMillis() > 0
-            && ledger.replica().position() > relayedAtEntry
-            && reports.stream().anyMatch(report -> !(report instanceof Report.Verdict));
-    relayedAtEntry = hurried ? ledger.replica().position() : relayedAtEntry;
-    long waitMillis = hurried ? 0 : Math.min(GATHER_MILLIS, pace.leastMillis() / 4);
+    LedgerState state = ledger.state();
+    long gapMillis = pace().mostMillis() / (state.order().uncovered().isEmpty() ? 4 : 2);
+    long waitMillis = gapMillis;
+    for (Report report : reports) {
+      if (!(report instanceof Report.Verdict)) {
+        waitMillis =
+            Math.min(waitMillis, Math.max(0, relayedMillis + gapMillis - host.nowMillis()));
+      } else if (!isSettled(report, state)) {
+        waitMillis = Math.min(waitMillis, Math.min(GATHER_MILLIS, pace.mostMillis() / 8));
+      }
+    }
     relayed.add(reports, Math.max(waitMillis, holdMillis(ledger.leader())));
   }
 
   /** A relay that reaches all but the leader still counts as up, so its row goes on using it. */
   private void sendRelayed(List<Report> reports) {
+    relayedMillis = host.nowMillis();
     sendToLeader(reports);
     if (host.network().suspects(ledger.leader())) {
       sendToOneOf(ledger.state().cluster().voters(), detours++, new Bundle.ToVoter(reports));

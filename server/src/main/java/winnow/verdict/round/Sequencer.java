@@ -58,7 +58,6 @@ public final class Sequencer {
   private static final long TIE_MILLIS = 2_000;
   private static final long COMPARE_MILLIS = 10_000;
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
-  private static final int GAP_PER_COMMIT = 3;
   private static final long RECHECK_MILLIS = 20;
 
   /** How often the leader looks for work that no report will tell it of. */
@@ -75,6 +74,9 @@ public final class Sequencer {
     long answeredMillis = Long.MAX_VALUE;
 
     boolean disputed;
+
+    /** The catalog by which the tally knows the rows of dropped tables. */
+    @Nullable Catalog catalog;
 
     Entry(long sinceMillis) {
       this.sinceMillis = sinceMillis;
@@ -231,7 +233,10 @@ public final class Sequencer {
     Round round = entry.round;
     if (round != null) {
       grants.judged(verdict.node(), verdict.hashFrom(), round.endSeq());
-      entry.tally.disregard(droppedRows(round));
+      if (entry.catalog != state.catalog()) {
+        entry.catalog = state.catalog();
+        entry.tally.disregard(droppedRows(round));
+      }
     }
     entry.tally.add(verdict);
     if (round != null) {
@@ -319,6 +324,7 @@ public final class Sequencer {
       Entry entry = entry(preview.round().number());
       entry.round = preview.round();
       entry.tally = preview.tally();
+      entry.catalog = null;
       entry.tally.notePreviewed();
       long now = host.nowMillis();
       previews.eagerWait().committed(preview.eager(), now - preview.sinceMillis(), now);
@@ -395,7 +401,7 @@ public final class Sequencer {
         state.timeline().lacksRise(state.order())
             && Restoration.running(state.catalog()) == null
             && observer.knowsTime()
-            && now - proposedMillis >= IDLE_MILLIS;
+            && now - proposedMillis >= stampGapMillis();
     if (cut == null && coverage.isEmpty() && !stampDue) {
       if (!intake.isEmpty()
           || !state.order().backlog().isEmpty()
@@ -409,9 +415,7 @@ public final class Sequencer {
       wakeAt(previews.ask(state, cut.preview()).untilMillis());
       return;
     }
-    Pace pace = grants.pace(state);
-    nextEntryMillis =
-        now + (cutter.isQuick(pace, now) ? pace.cutMillis() : pace.millisAfter(uncovered));
+    nextEntryMillis = now + cutter.gapMillis(state, now);
     Numbering rows = cut == null ? Numbering.NONE : cut.rows();
     WatermarkObservation observation = observer.now();
     boolean afterTail = cut != null && cut.afterTail();
@@ -426,6 +430,12 @@ public final class Sequencer {
     }
     boolean seal = cut != null && cut.seal();
     propose(new OrderCommand.Step(coverage, rows, seal, observation), now);
+  }
+
+  /** While rows keep coming, the next round's entry brings the stamp. */
+  private long stampGapMillis() {
+    Pace pace = grants.pace(state);
+    return pace.large() ? Math.max(IDLE_MILLIS, pace.mostMillis()) : IDLE_MILLIS;
   }
 
   /** Without the answers in time, its durable rows make a round that is judged in the usual way. */
@@ -455,21 +465,14 @@ public final class Sequencer {
   }
 
   private void propose(OrderCommand.Step step, long now) {
-    Pace pace = grants.pace(state);
     proposedMillis = now;
     proposal = ledger.propose(step);
-    proposal.whenComplete((_, _) -> loop.execute(() -> rest(pace)));
+    proposal.whenComplete((_, _) -> loop.execute(this::committed));
     wakeAt(now + host.patience().millis(PROPOSAL_PATIENCE_MILLIS));
   }
 
-  /** A large cluster's leader sends each entry to many relays, and must keep time to spare. */
-  private void rest(Pace pace) {
-    long tookMillis = host.nowMillis() - proposedMillis;
-    previews.noteCommit(tookMillis);
-    if (pace.large()) {
-      long gapMillis = Math.min(pace.leastMillis(), GAP_PER_COMMIT * tookMillis);
-      nextEntryMillis = Math.max(nextEntryMillis, proposedMillis + gapMillis);
-    }
+  private void committed() {
+    previews.noteCommit(host.nowMillis() - proposedMillis);
     wakeAt(nextEntryMillis);
   }
 

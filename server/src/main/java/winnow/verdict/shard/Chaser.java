@@ -99,7 +99,7 @@ final class Chaser {
     }
     Extent log = state.extents().unfrozen().get(arrivals.round.slices().get(slice).extent());
     return log != null
-        && Senders.inOrderOfDuty(context, log, arrivals.round).stream()
+        && Senders.inOrderOfDuty(context, log, arrivals.round, slice).stream()
             .limit(context.routes().isDirect() ? 2 : log.holders().size())
             .anyMatch(node -> context.seemsUp(state, node));
   }
@@ -116,7 +116,7 @@ final class Chaser {
     if (source == null) {
       return;
     }
-    List<Integer> holders = candidates(state, source, arrivals.round);
+    List<Integer> holders = candidates(state, source, arrivals.round, position);
     int holder = holders.get(chase.attempts++ % holders.size());
     int attempt = chase.attempts;
     long waitMillis = inbox.overdueMillis() + rowsMillis(arrivals.round);
@@ -150,11 +150,11 @@ final class Chaser {
   }
 
   /** The holder that should have sent the slice comes last. */
-  private List<Integer> candidates(LedgerState state, Source source, Round round) {
+  private List<Integer> candidates(LedgerState state, Source source, Round round, int slice) {
     List<Integer> holders = context.byPromise(state, source.holders());
     Extent log = state.extents().unfrozen().get(source.span().extent());
     if (log != null) {
-      Integer sender = Senders.of(context, log, round).getFirst();
+      Integer sender = Senders.of(context, log, round, slice).getFirst();
       int live = (int) holders.stream().filter(node -> context.seemsUp(state, node)).count();
       if (sender != context.self() && live > 0 && holders.remove(/* element */ sender)) {
         holders.add(live - 1, sender);

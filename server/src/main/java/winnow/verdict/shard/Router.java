@@ -128,12 +128,14 @@ final class Router {
 
   private BitSet sentFromThisRow(LedgerState state, Round round) {
     Seating seating = context.routes().seating();
+    int row = seating.rowOf(context.self());
     BitSet slices = new BitSet();
     for (int slice = 0; slice < round.slices().size(); slice++) {
       Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
-      if (extent != null) {
-        int sender = Senders.of(context, extent, round).getFirst();
-        slices.set(slice, seating.rowOf(sender) == seating.rowOf(context.self()));
+      if (extent != null
+          && extent.holders().stream().anyMatch(node -> seating.rowOf(node) == row)) {
+        int sender = Senders.of(context, extent, round, slice).getFirst();
+        slices.set(slice, seating.rowOf(sender) == row);
       }
     }
     return slices;

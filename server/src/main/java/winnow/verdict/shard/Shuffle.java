@@ -126,7 +126,7 @@ final class Shuffle {
     for (int slice = 0; slice < round.slices().size(); slice++) {
       Extent extent = state.extents().unfrozen().get(round.slices().get(slice).extent());
       if (extent != null && extent.holders().contains(context.self())) {
-        List<Integer> line = Senders.of(context, extent, round);
+        List<Integer> line = Senders.of(context, extent, round, slice);
         line.sort(Comparator.comparing(node -> !isPresent(node)));
         senders.put(slice, line);
       }

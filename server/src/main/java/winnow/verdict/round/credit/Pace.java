@@ -9,7 +9,7 @@ import winnow.cluster.ledger.Round;
 /**
  * The rhythm of rounds, which follows the cluster's size.
  *
- * @param cutMillis between two of the leader's entries, or 0 if each must wait for a round
+ * @param cutMillis between two of a small cluster's entries, or 0 if each must wait for a round
  * @param leastMillis between two rounds
  * @param mostMillis between them, however many writers there are
  * @param large whether a round's messages cost more than its rows. Such a cluster must make fewer
@@ -18,8 +18,6 @@ import winnow.cluster.ledger.Round;
 public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean large) {
   private static final int LARGEST_SMALL_CLUSTER = 16;
 
-  private static final int NODES_PER_CUT_MILLI = 12;
-  private static final int LONGEST_CUT_MILLIS = 10;
   private static final int SHORTEST_MILLIS = 2;
   private static final int LONGEST_MILLIS = 200;
   private static final int LOADED_MILLIS = 16;
@@ -39,9 +37,7 @@ public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean la
     int nodes = cluster.active().size();
     long leastMillis = settings.getLong(Setting.ORDER_PACE_MILLIS, millis(cluster));
     return new Pace(
-        settings.getLong(
-            Setting.ORDER_CUT_MILLIS,
-            Math.clamp(nodes / NODES_PER_CUT_MILLI, 1, LONGEST_CUT_MILLIS)),
+        settings.getLong(Setting.ORDER_CUT_MILLIS, 1),
         leastMillis,
         Math.max(leastMillis, Math.clamp(2L * nodes, LOADED_MILLIS, LONGEST_MILLIS)),
         isLarge(cluster));
@@ -58,6 +54,11 @@ public record Pace(long cutMillis, long leastMillis, long mostMillis, boolean la
     }
     long small =
         uncovered.getLast().slices().stream().filter(one -> one.rows() < LARGE_SLICE_ROWS).count();
-    return Math.clamp(leastMillis + MILLIS_PER_SLICE * (small - 1), leastMillis, mostMillis);
+    return millisAfterSlices(small);
+  }
+
+  /** The same after a round of so many small slices. */
+  public long millisAfterSlices(long slices) {
+    return Math.clamp(leastMillis + MILLIS_PER_SLICE * (slices - 1), leastMillis, mostMillis);
   }
 }
