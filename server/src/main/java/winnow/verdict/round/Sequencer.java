@@ -60,6 +60,9 @@ public final class Sequencer {
   private static final long PROPOSAL_PATIENCE_MILLIS = 500;
   private static final long RECHECK_MILLIS = 20;
 
+  /** A large cluster's leader rests between looks at an open round for this part of its age. */
+  private static final int LOOK_PART = 12;
+
   /** How often the leader looks for work that no report will tell it of. */
   private static final long IDLE_MILLIS = 100;
 
@@ -403,6 +406,10 @@ public final class Sequencer {
             && observer.knowsTime()
             && now - proposedMillis >= stampGapMillis();
     if (cut == null && coverage.isEmpty() && !stampDue) {
+      if (grants.pace(state).large()) {
+        // Each look goes through all ranges and extents, and reports come by the hundred.
+        nextEntryMillis = now + Math.min(RECHECK_MILLIS, waitedMillis / LOOK_PART);
+      }
       if (!intake.isEmpty()
           || !state.order().backlog().isEmpty()
           || state.watermark() < state.order().numbered()) {

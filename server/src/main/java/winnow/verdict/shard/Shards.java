@@ -404,6 +404,10 @@ final class Shards {
       }
     }
     lags = latest;
+    if (struggling) {
+      // On such a node the next tick may be seconds away.
+      reportProgress();
+    }
   }
 
   private long lookMillis() {
