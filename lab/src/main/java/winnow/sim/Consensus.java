@@ -214,6 +214,7 @@ public final class Consensus {
   }
 
   private void markSilentMembers(SimNode current) {
+    List<MemberCommand> changes = new ArrayList<>();
     for (Member member : state.cluster().members().values()) {
       SimNode machine = machines.get(member.id());
       if (machine == null || member.phase() == Member.Phase.RETIRED) {
@@ -229,9 +230,10 @@ public final class Consensus {
       silence.put(member.id(), watches);
       if (member.up() ? watches * WATCH_MILLIS >= silenceMillis : heard) {
         var change = new MemberCommand.SetUp(member.id(), heard);
-        (marksReturns ? change.entries(state.cluster(), current.id()) : List.of(change))
-            .forEach(this::commit);
+        changes.addAll(
+            marksReturns ? change.entries(state.cluster(), current.id()) : List.of(change));
       }
     }
+    MemberCommand.Together.entries(changes, state).forEach(this::commit);
   }
 }

@@ -107,6 +107,38 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
+  /**
+   * Changes that would each be an entry, of which one that is rejected changes nothing. Every entry
+   * that changes a member has all nodes plan their routes and holders anew, so a zone takes one.
+   */
+  record Together(List<MemberCommand> changes) implements MemberCommand {
+    private static final int LEVEL = 4;
+
+    /** As few entries as the cluster's level allows. */
+    public static List<MemberCommand> entries(List<MemberCommand> changes, LedgerState state) {
+      return changes.size() > 1 && state.releases().level() >= LEVEL
+          ? List.of(new Together(changes))
+          : changes;
+    }
+
+    @Override
+    public LedgerState apply(LedgerState state) {
+      LedgerState next = state;
+      for (MemberCommand change : changes) {
+        next = unlessRejected(change, next);
+      }
+      return next;
+    }
+
+    private static LedgerState unlessRejected(MemberCommand change, LedgerState state) {
+      try {
+        return change.apply(state);
+      } catch (WinnowException _) {
+        return state;
+      }
+    }
+  }
+
   record SetWritable(int member, boolean writable) implements MemberCommand {
     @Override
     public LedgerState apply(LedgerState state) {

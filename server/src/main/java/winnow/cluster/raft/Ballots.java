@@ -44,6 +44,7 @@ final class Ballots {
   private final RestartNote note;
   private final Supplier<RecoveryPoint> floor;
   private final BooleanSupplier trustsLeader;
+  private final BooleanSupplier awaitsSuccession;
   private final long run;
   private final List<Vote> received = new ArrayList<>();
   private final Incarnations incarnations;
@@ -61,7 +62,8 @@ final class Ballots {
       RestartNote note,
       Incarnations incarnations,
       Supplier<RecoveryPoint> floor,
-      BooleanSupplier trustsLeader) {
+      BooleanSupplier trustsLeader,
+      BooleanSupplier awaitsSuccession) {
     this.incarnations = incarnations;
     incarnation = incarnations.own();
     knownAtElection = incarnations.all();
@@ -72,6 +74,7 @@ final class Ballots {
     this.note = note;
     this.floor = floor;
     this.trustsLeader = trustsLeader;
+    this.awaitsSuccession = awaitsSuccession;
     run = host.random().nextLong(1, Long.MAX_VALUE);
   }
 
@@ -119,6 +122,8 @@ final class Ballots {
     if (!request.getPreVote()) {
       makeDurable(request.getCandidateTerm());
       noteElection(request.getCandidateTerm());
+    } else if (awaitsSuccession.getAsBoolean()) {
+      throw new IOException("this voter has only just given up on its leader");
     } else if (recording || timer.mayStillWin(host.patience().awakeMillis() - recordedAtMillis)) {
       // Its timeout ran while it recorded its vote. It still backs others, or the slowest would
       // win.

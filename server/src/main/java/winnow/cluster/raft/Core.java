@@ -287,7 +287,7 @@ public final class Core implements Voter.Sink {
     MembershipManager office = manager;
     if (office != null && leaderships()) {
       feed.lead(office.leadership().term());
-      office.beat(replica.state());
+      office.beat(replica.state(), voter.lostZone());
     } else {
       append(List.of(new Proposal.Begin().encode()));
       feed.follow();

@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import java.util.Optional;
 import java.util.function.Supplier;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -28,6 +29,8 @@ public final class LeaderWatch {
   /** If the leader has hung up too, one missed heartbeat is enough. */
   private static final long BROKEN_MILLIS = 150;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Host host;
   private final Loop loop;
   private final RatisServer server;
@@ -38,9 +41,10 @@ public final class LeaderWatch {
   private final Patience patience;
   private final Reachability reachability;
   private final long promptMillis;
+  private final long headStartMillis;
   private volatile int leader = Network.NOBODY;
   private volatile long heardAtMillis;
-  private volatile boolean resigned;
+  private volatile long resignedAtMillis = NEVER;
   private long reachCheckedAtMillis;
   private boolean hopeless;
 
@@ -61,6 +65,7 @@ public final class LeaderWatch {
     patience = host.patience();
     reachability = new Reachability(host, loop, server);
     promptMillis = RatisOptions.silenceMillis(host.settings());
+    headStartMillis = RatisOptions.timeoutMillis(host.settings()) - promptMillis;
     heardAtMillis = patience.awakeMillis();
     loop.after(CHECK_MILLIS, this::check);
   }
@@ -68,12 +73,14 @@ public final class LeaderWatch {
   void heard(int from) {
     leader = from;
     hopeless = false;
-    resigned = false;
+    resignedAtMillis = NEVER;
     heardAtMillis = patience.awakeMillis();
   }
 
   void resigned(int from) {
-    resigned = resigned || from == leader;
+    if (from == leader) {
+      resignedAtMillis = Math.min(resignedAtMillis, patience.awakeMillis());
+    }
   }
 
   long silentMillis() {
@@ -85,14 +92,36 @@ public final class LeaderWatch {
   }
 
   boolean isLeaderless() {
+    return isLeaderlessFor(0);
+  }
+
+  private boolean isLeaderlessFor(long millis) {
     long limit = host.network().isBroken(leader) ? BROKEN_MILLIS : limitMillis();
-    return (resigned || silentMillis() > limit) && !server.leads();
+    return (resignedAtMillis <= patience.awakeMillis() - millis || silentMillis() > limit + millis)
+        && !server.leads();
   }
 
   /** Whether it leads, or still waits for a leader that it has heard. Safe from any thread. */
   boolean trustsLeader() {
-    return server.leads()
-        || (leader != Network.NOBODY && leader != server.self() && !isLeaderless());
+    return server.leads() || (hasHeardAnother() && !isLeaderless());
+  }
+
+  /**
+   * Whether Ratis's own timer must start no election yet. A voter that is asking for pre-votes
+   * gives no vote until the silent voters' time is up, and so would hold up the one that the {@link
+   * Succession} has picked. Safe from any thread.
+   */
+  boolean awaitsSuccession() {
+    return hasHeardAnother() && !isLeaderlessFor(patience.forSize(headStartMillis));
+  }
+
+  private boolean hasHeardAnother() {
+    return leader != Network.NOBODY && leader != server.self();
+  }
+
+  /** See {@link ZoneProbe#lostZone}. */
+  Optional<String> lostZone() {
+    return zoneProbe.lostZone();
   }
 
   boolean isHopeless() {
@@ -142,7 +171,11 @@ public final class LeaderWatch {
           server.voters(),
           leader,
           promptMillis * 4 / 5 + 2 * patience.latenessMillis(),
-          () -> resigned = resigned || heardAt == heardAtMillis);
+          () -> {
+            if (heardAt == heardAtMillis) {
+              resigned(leader);
+            }
+          });
     }
   }
 
@@ -152,7 +185,7 @@ public final class LeaderWatch {
       // With its long log it would win, and could then commit nothing.
       boolean stuck = server.isHeldUp();
       hopeless = now.leaderless() && (stuck || succession.isHopeless(now));
-      if (!stuck && succession.falls(now)) {
+      if (!stuck && succession.falls(now) && server.canStand()) {
         server.stand();
         heard(server.self());
       } else if (now.leaderless() && succession.lacksAnswers(now) && waitedMillis < limitMillis()) {

@@ -23,6 +23,7 @@ import winnow.cluster.raft.relay.Pulse;
 final class Liveness {
   private static final class Watch {
     long heardAtMillis;
+    boolean wasHeard;
     long pingedAtMillis = Long.MIN_VALUE / 2;
     boolean pinging;
 
@@ -77,6 +78,7 @@ final class Liveness {
     Watch watch = watches.get(member);
     if (watch != null) {
       watch.heardAtMillis = nowMillis;
+      watch.wasHeard = true;
       watch.up = true;
       watch.gone = false;
       watch.cutOff = false;
@@ -161,11 +163,30 @@ final class Liveness {
             .collect(Collectors.groupingBy(member -> member.place().zone()));
     for (List<Member> zone : zones.values()) {
       if (large ? isUnheard(zone) : zone.size() > cluster.tolerance() && hasMissedPings(zone)) {
-        for (Member member : zone) {
-          watchOf(member.id()).up = false;
-          watchOf(member.id()).cutOff = true;
-        }
+        cutOff(zone);
       }
+    }
+  }
+
+  /**
+   * Takes up what this node found {@link ZoneProbe#lostZone before it was elected}, unless it has
+   * heard from that zone since. Call it after a beat.
+   */
+  void noteLostZone(Cluster cluster, String name) {
+    List<Member> zone =
+        cluster.members().values().stream()
+            .filter(member -> member.place().zone().equals(name))
+            .filter(member -> watches.containsKey(member.id()))
+            .toList();
+    if (zone.stream().noneMatch(member -> watchOf(member.id()).wasHeard)) {
+      cutOff(zone);
+    }
+  }
+
+  private void cutOff(List<Member> zone) {
+    for (Member member : zone) {
+      watchOf(member.id()).up = false;
+      watchOf(member.id()).cutOff = true;
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +116,10 @@ public final class MembershipManager {
     liveness.gone(member);
   }
 
-  public void beat(LedgerState state) {
+  /**
+   * @param lostZone see {@link ZoneProbe#lostZone}
+   */
+  public void beat(LedgerState state, Optional<String> lostZone) {
     long now = host.nowMillis();
     decreedAtMillis.values().removeIf(at -> now - at >= REPEAT_MILLIS);
     failedAtMillis.values().removeIf(at -> now - at >= awayMillis);
@@ -132,9 +136,13 @@ public final class MembershipManager {
     Voters voters = server.voters();
     cluster.members().keySet().stream().filter(host.network()::isBroken).forEach(liveness::gone);
     liveness.beat(cluster, formerLeader, now).forEach(this::ping);
-    for (MemberCommand.SetUp change : liveness.corrections(cluster, voters, now)) {
-      change.entries(cluster, self).forEach(this::decree);
-    }
+    lostZone.ifPresent(zone -> liveness.noteLostZone(cluster, zone));
+    List<MemberCommand> marks =
+        liveness.corrections(cluster, voters, now).stream()
+            .<MemberCommand>flatMap(change -> change.entries(cluster, self).stream())
+            .filter(this::isFirstDecree)
+            .toList();
+    MemberCommand.Together.entries(marks, state).forEach(this::enter);
     if (handingOver) {
       return;
     }
@@ -292,9 +300,18 @@ public final class MembershipManager {
   }
 
   private void decree(Command command) {
-    if (decreedAtMillis.putIfAbsent(command, host.nowMillis()) == null) {
-      LOG.info("{}", command);
-      append(List.of(new Proposal.Decree(command).encode()));
+    if (isFirstDecree(command)) {
+      enter(command);
     }
+  }
+
+  /** Whether it has not just been decreed. It then counts as decreed. */
+  private boolean isFirstDecree(Command command) {
+    return decreedAtMillis.putIfAbsent(command, host.nowMillis()) == null;
+  }
+
+  private void enter(Command command) {
+    LOG.info("{}", command);
+    append(List.of(new Proposal.Decree(command).encode()));
   }
 }

@@ -132,6 +132,11 @@ public final class RatisServer {
     return reply;
   }
 
+  /** Not while Ratis's own timer has it ask for pre-votes, however briefly. */
+  boolean canStand() {
+    return division.getInfo().isFollower();
+  }
+
   /** Starts an election now, as if the leader had handed over. On the voter's loop only. */
   public void stand() {
     LOG.info("A majority hears no leader, so this node stands for election");

@@ -317,6 +317,17 @@ final class Voter {
     return watching != null && watching.trustsLeader();
   }
 
+  /** Safe from any thread. */
+  private boolean awaitsSuccession() {
+    LeaderWatch watching = watch;
+    return watching != null && watching.awaitsSuccession();
+  }
+
+  /** See {@link ZoneProbe#lostZone}. Safe from any thread. */
+  Optional<String> lostZone() {
+    return Optional.ofNullable(watch).flatMap(LeaderWatch::lostZone);
+  }
+
   private void resigned(int leader) {
     if (watch != null) {
       watch.resigned(leader);
@@ -496,7 +507,14 @@ final class Voter {
       }
       files = null;
       Ballots ballots =
-          new Ballots(host, folder, note, incarnations, () -> floor, this::trustsLeader);
+          new Ballots(
+              host,
+              folder,
+              note,
+              incarnations,
+              () -> floor,
+              this::trustsLeader,
+              this::awaitsSuccession);
       ballots.makeDurable(floor.term());
       folder.spendVote(floor.term(), self);
       folder.makeSnapshotFolder();

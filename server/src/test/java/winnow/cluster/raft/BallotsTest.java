@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -50,6 +51,7 @@ class BallotsTest {
               new RestartNote(),
               incarnations,
               () -> new RecoveryPoint(0, LogEnd.EMPTY),
+              () -> false,
               () -> false);
 
       assertThat(counts(ballots, 5, 2, 20)).isTrue();
@@ -63,6 +65,32 @@ class BallotsTest {
       incarnations.learn(2, new Incarnation(1, 0));
       assertThatThrownBy(() -> counts(ballots, 8, 3, 30)).hasMessageContaining("has restarted");
       assertThat(counts(ballots, 9, 3, 30)).isTrue();
+    }
+  }
+
+  @Test
+  void aVoterThatAwaitsTheSuccessionGivesPreVotesAndAsksForNone(@TempDir Path root)
+      throws IOException {
+    SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    LocalDisk disk = new LocalDisk(root);
+    try (NettyNetwork network = new NettyNetwork("127.0.0.1:0", null, meters);
+        Machine host = new Machine(disk, network, new Settings(Map.of()), meters, _ -> {})) {
+      AtomicBoolean awaitsSuccession = new AtomicBoolean(true);
+      Ballots ballots =
+          new Ballots(
+              host,
+              new RaftFolder(disk, root),
+              new RestartNote(),
+              new Incarnations(1),
+              () -> new RecoveryPoint(0, LogEnd.EMPTY),
+              () -> false,
+              awaitsSuccession::get);
+      var preVote = RequestVoteRequestProto.newBuilder().setPreVote(true).build();
+
+      ballots.screen(preVote);
+      assertThatThrownBy(() -> ballots.beforeAsking(preVote)).hasMessageContaining("only just");
+      awaitsSuccession.set(false);
+      ballots.beforeAsking(preVote);
     }
   }
 

@@ -126,6 +126,26 @@ class LivenessTest {
   }
 
   @Test
+  void aZoneThatWasFoundLostBeforeTheElectionIsDownAtTheFirstBeat() {
+    withNineVoters();
+    liveness.beat(cluster, 3, now);
+    liveness.noteLostZone(cluster, "c");
+
+    assertThat(liveness.corrections(cluster, Voters.of(cluster.voters()), now))
+        .hasSize(20)
+        .allMatch(down -> down.member() % 3 == 0 && !down.up());
+  }
+
+  @Test
+  void aMemberThatWasHeardSinceTheElectionKeepsSuchAZoneUp() {
+    withNineVoters();
+    beats(1, 57);
+    liveness.noteLostZone(cluster, "c");
+
+    assertThat(liveness.corrections(cluster, Voters.of(cluster.voters()), now)).isEmpty();
+  }
+
+  @Test
   void aLeaderThatHearsNothingForAMomentBlamesNoZone() {
     withNineVoters();
     beats(1, 3, 6, 9);

@@ -267,7 +267,14 @@ class RaftCallsTest {
   private void run(Voters known) throws IOException {
     folder.makeSnapshotFolder();
     Ballots ballots =
-        new Ballots(host, folder, new RestartNote(), new Incarnations(1), () -> floor, () -> true);
+        new Ballots(
+            host,
+            folder,
+            new RestartNote(),
+            new Incarnations(1),
+            () -> floor,
+            () -> true,
+            () -> true);
     LogMachine machine = new LogMachine(folder, new Drain(), Runnable::run);
     machine.setBelowFloor(belowFloor);
     server =
