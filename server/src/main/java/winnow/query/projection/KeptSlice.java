@@ -268,15 +268,19 @@ final class KeptSlice {
         });
   }
 
-  /** Whether it has kept a reader waiting for so long that the next does better to scan. */
+  /**
+   * Whether it has kept a reader waiting for so long that the next does better to scan. The scans
+   * of all who wait would share the holders, and slow the step down.
+   */
   boolean isOverdue(LedgerState state) {
     if (longestWait == null || keeper.nowMillis() - longestWait.sinceMillis < LEAST_WAIT_MILLIS) {
       return false;
     }
     long rowsOfNode =
         state.extents().sumsOf(table()).rows() / GroupKeepers.machines(state.cluster());
+    long scansMillis = Math.max(1, waiters.size()) * rowsOfNode / ROWS_SCANNED_PER_MILLI;
     return keeper.nowMillis() - longestWait.sinceMillis
-        >= Math.min(LONGEST_WAIT_MILLIS, rowsOfNode / ROWS_SCANNED_PER_MILLI);
+        >= Math.min(LONGEST_WAIT_MILLIS, scansMillis);
   }
 
   /** The watermarks that readers wait for, and that no shared step under way reaches. */

@@ -34,6 +34,7 @@ class ReviewTest {
   private final long table;
   private final long extent;
   private final TableRates rates;
+  private final LearningBudget budget;
   private final Review review;
   private long rows;
   private long now;
@@ -49,8 +50,7 @@ class ReviewTest {
     extent = world.consensus().commit(new ExtentCommand.Open(table, holders.getFirst(), holders));
     Projections projections = new Projections(leader.ledger());
     rates = new TableRates(_ -> rows, () -> rows);
-    LearningBudget budget =
-        new LearningBudget(leader.host(), new DiskWatch(leader.host(), projections));
+    budget = new LearningBudget(leader.host(), new DiskWatch(leader.host(), projections));
     review = new Review(projections, budget, rates, Long.MAX_VALUE);
     raiseWatermark(1);
   }
@@ -145,6 +145,21 @@ class ReviewTest {
     assertThat(requireNonNull(review.successor(state(), now)).slices()).isEqualTo(4);
     report(id, state().watermark(), 1000, 0);
     assertThat(review.successor(state(), now)).as("with few groups").isNull();
+  }
+
+  @Test
+  void oneThatGrowsWithItsTableIsNotMadeAnewInALargeCluster() {
+    Estimate growing = new Estimate(1 << 20, 130_000, 130_000, 90_000, 78_000, 6000, 60, List.of());
+    Estimate bounded = new Estimate(1 << 20, 130_000, 130_000, 24_000, 13_000, 4000, 48, List.of());
+    assertThat(budget.slicesFor(Plan.Mode.WINNERS, growing, 0, state().cluster())).isEqualTo(1);
+
+    world.addNodes(30);
+    world.runFor(5000);
+    assertThat(budget.slicesFor(Plan.Mode.WINNERS, growing, 0, state().cluster()))
+        .isEqualTo(budget.slicesFor(Plan.Mode.WINNERS, 1L << 40, 0, state().cluster()))
+        .isEqualTo(16);
+    assertThat(budget.slicesFor(Plan.Mode.WINNERS, bounded, 0, state().cluster())).isEqualTo(4);
+    assertThat(budget.slicesFor(Plan.Mode.LATEST, growing, 0, state().cluster())).isEqualTo(1);
   }
 
   @Test

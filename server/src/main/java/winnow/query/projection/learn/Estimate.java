@@ -33,6 +33,7 @@ public record Estimate(
   private static final int POSITION_BYTES = 6;
 
   private static final int FEW_ROWS = 4096;
+  private static final double GROWING_GROUPS_PER_ROW = 1.0 / 3;
 
   /**
    * A sample cannot tell the number of groups. Chao's estimate is right if all are equally common
@@ -80,6 +81,11 @@ public record Estimate(
   /** How many groups a new row changes, in a step of about the sample's size. */
   double groupsPerRow() {
     return (double) groups / (double) Math.max(1, sampledRows);
+  }
+
+  /** Whether so few rows share a group that it will grow with its table for long. */
+  boolean growsWithTable() {
+    return groupsPerRow() >= GROWING_GROUPS_PER_ROW;
   }
 
   double coresAt(double rowsPerSecond) {

@@ -321,8 +321,7 @@ final class Learner {
             candidate.ledByMostValues(estimate.valuesOfKeys()).definition(),
             Candidate.leadingKey(aggregate.keys()) == null
                 ? 1
-                : budget.slicesFor(
-                    aggregate.mode(), estimate.likelyBytes(), cores, state.cluster()),
+                : budget.slicesFor(aggregate.mode(), estimate, cores, state.cluster()),
             role,
             estimate.bytes(),
             estimate.nanosPerRow());

@@ -41,6 +41,9 @@ final class LearningBudget {
   /** With more, most of a keeper's cost of a read is that of the call, which no slice spares it. */
   private static final int MOST_SLICES_FOR_TRAFFIC = 16;
 
+  /** The groups that grow with a table fill a slice once so many machines are full of its rows. */
+  private static final double MACHINES_PER_GROWING_SLICE = 7;
+
   /** A smaller slice would cost its readers more in calls than it spares its keeper. */
   private static final long LEAST_SLICE_BYTES = 8 << 10;
 
@@ -72,20 +75,34 @@ final class LearningBudget {
     return diskShare <= 0 || cpuShare <= 0;
   }
 
-  /** The most that its size, its upkeep or the cluster's traffic calls for. */
-  int slicesFor(Plan.Mode mode, long bytes, double cores, Cluster cluster) {
-    return Math.max(slicesFor(bytes, cores, cluster), slicesForTraffic(mode, bytes, cluster));
+  /**
+   * Those of one that is being learnt. More slices mean another read of all history, so in a large
+   * cluster one that grows with its table has them from the start.
+   */
+  int slicesFor(Plan.Mode mode, Estimate estimate, double cores, Cluster cluster) {
+    long bytes = estimate.likelyBytes();
+    int coming = powerOfTwo((double) GroupKeepers.machines(cluster) / MACHINES_PER_GROWING_SLICE);
+    return Math.max(
+        slicesFor(mode, bytes, cores, cluster),
+        estimate.growsWithTable() ? aheadOfNeed(coming, mode, bytes, cluster) : 1);
   }
 
   /**
-   * A quiet hour tells nothing of a peak, and more slices would come too late for that. Each slice
-   * of {@code latest} asks all holders by itself, so it gets none ahead of need.
+   * The most that its size, its upkeep or the cluster's traffic calls for. A quiet hour tells
+   * nothing of a peak, and more slices would come too late for that.
    */
-  private static int slicesForTraffic(Plan.Mode mode, long bytes, Cluster cluster) {
-    long slices =
-        Math.min(GroupKeepers.machines(cluster) / MACHINES_PER_SLICE, bytes / LEAST_SLICE_BYTES);
+  int slicesFor(Plan.Mode mode, long bytes, double cores, Cluster cluster) {
+    long forTraffic =
+        Math.min(GroupKeepers.machines(cluster) / MACHINES_PER_SLICE, MOST_SLICES_FOR_TRAFFIC);
+    return Math.max(
+        slicesFor(bytes, cores, cluster), aheadOfNeed(forTraffic, mode, bytes, cluster));
+  }
+
+  /** Only slices that take split steps are cheap. Each other one asks all holders by itself. */
+  private static int aheadOfNeed(long slices, Plan.Mode mode, long bytes, Cluster cluster) {
     return mode == Plan.Mode.WINNERS && cluster.active().size() > Routes.SMALL_MEMBERS
-        ? Integer.highestOneBit(Math.clamp(slices, 1, MOST_SLICES_FOR_TRAFFIC))
+        ? Integer.highestOneBit(
+            Math.clamp(Math.min(slices, bytes / LEAST_SLICE_BYTES), 1, MOST_SLICES))
         : 1;
   }
 
