@@ -323,6 +323,8 @@ final class Reporter implements Reports {
     Cluster current = ledger.state().cluster();
     if (current != cluster) {
       cluster = current;
+      // A question that an absence left open says nothing of the queue afterwards.
+      delays.forget(node -> !current.isUp(node) || current.isRestarting(ledger.self()));
       pace = Pace.of(current, host.settings());
     }
     return pace;
