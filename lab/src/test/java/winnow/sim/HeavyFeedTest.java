@@ -2,11 +2,14 @@ package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
+import winnow.cluster.ledger.ExtentCommand;
 
 /** One feed at a tenth of the heaviest's rate, on a large cluster. All times are simulated. */
 class HeavyFeedTest {
@@ -31,6 +34,45 @@ class HeavyFeedTest {
     assertThat(run.toAcknowledge.getMaxValue()).isLessThan(5_000);
   }
 
+  @Test
+  void itsExtentsGoRoundTheOtherGroups() {
+    start(Map.of());
+    List<List<Integer>> opened = observeOpenings(writer);
+
+    run.world.runFor(20_000);
+
+    assertThat(opened).hasSizeGreaterThanOrEqualTo(5).doesNotHaveDuplicates();
+    assertThat(opened.subList(1, opened.size())).noneMatch(set -> set.contains(writer.id()));
+    assertThat(run.holderSets()).isLessThanOrEqualTo(NODES / 5);
+  }
+
+  @Test
+  void evenFeedsStayWithTheirOwnGroups() {
+    run = new ScaleRun(1, NODES, Map.of());
+    writer = run.world.nodes().get(20);
+    List<List<Integer>> opened = observeOpenings(writer);
+
+    for (int turn = 0; turn < 30; turn++) {
+      run.world.nodes().forEach(node -> write(node, 1_000));
+      run.world.runFor(GAP_MILLIS);
+    }
+
+    assertThat(opened).hasSizeGreaterThanOrEqualTo(3).allMatch(set -> set.contains(writer.id()));
+  }
+
+  private List<List<Integer>> observeOpenings(SimNode node) {
+    List<List<Integer>> holders = new ArrayList<>();
+    run.world
+        .consensus()
+        .observe(
+            (command, _) -> {
+              if (command instanceof ExtentCommand.Open open && open.writer() == node.id()) {
+                holders.add(open.holders());
+              }
+            });
+    return holders;
+  }
+
   private void start(Map<String, String> settings) {
     Map<String, String> all = new HashMap<>(settings);
     all.put("sim.memoryBytes", String.valueOf(80 << 20));
@@ -43,11 +85,15 @@ class HeavyFeedTest {
 
   private void send() {
     run.world.after(GAP_MILLIS, this::send);
+    write(writer, STATEMENT_ROWS);
+  }
+
+  private void write(SimNode node, int rows) {
     long sentMillis = run.world.nowMillis();
-    sentRows += STATEMENT_ROWS;
-    Batch keys = Batch.of(LongColumn.of(run.world.random().longs(STATEMENT_ROWS).toArray()));
+    sentRows += rows;
+    Batch keys = Batch.of(LongColumn.of(run.world.random().longs(rows).toArray()));
     var _ =
-        run.servicesOf(writer)
+        run.servicesOf(node)
             .ingest()
             .write(0, run.table(), keys)
             .thenRun(() -> run.toAcknowledge.recordValue(run.world.nowMillis() - sentMillis));

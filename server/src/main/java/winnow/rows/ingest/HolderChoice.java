@@ -69,17 +69,56 @@ final class HolderChoice {
     if (loads.mostHeld(near) <= loads.meanRows() * 3 / 2 + (long) SPARE_EXTENTS * extentRows) {
       return near;
     }
+    return anyLight(groups, loads, near);
+  }
+
+  /**
+   * The same for an extent that follows one which is filling fast. A writer that alone brings more
+   * than a group's share of the new rows goes from one quiet group to another. Its own node then
+   * only reads the feed, and no group freezes one of its extents while it takes the next.
+   */
+  List<Integer> chooseForFastFeed(int extentRows) {
+    List<Integer> usual = choose(extentRows);
+    List<List<Integer>> groups = placement.groups();
+    if (usual.isEmpty() || groups.isEmpty()) {
+      return usual;
+    }
+    LedgerState state = ledger.state();
+    Inflow inflow = new Inflow(state, extentRows);
+    double fairShare = 1.0 / groups.size();
+    if (inflow.from(ledger.self()) <= fairShare) {
+      return usual;
+    }
+    List<List<Integer>> quiet =
+        groups.stream()
+            .filter(group -> !group.contains(ledger.self()) && inflow.mostTo(group) <= fairShare)
+            .toList();
+    return anyLight(quiet, Loads.ofAllExtents(state), usual);
+  }
+
+  /** One of these groups that is fit, and holds no more than the mean. */
+  private List<Integer> anyLight(List<List<Integer>> groups, Loads loads, List<Integer> otherwise) {
     List<List<Integer>> light =
         groups.stream()
             .filter(group -> loads.mostHeld(group) <= loads.meanRows())
-            .filter(group -> group.stream().allMatch(id -> placement.takesCopies(id) && trusts(id)))
+            .filter(this::isFit)
             .toList();
     if (light.isEmpty()) {
-      return near;
+      return otherwise;
     }
-    int anchor = light.get(random.nextInt(light.size())).getFirst();
+    List<List<Integer>> whole =
+        light.stream().filter(group -> group.stream().allMatch(placement::takesCopies)).toList();
+    List<List<Integer>> best = whole.isEmpty() ? light : whole;
+    int anchor = best.get(random.nextInt(best.size())).getFirst();
     List<Integer> far = placement.fill(List.of(), anchor, placement.copies(), this::trusts);
-    return placement.isSafeOn(far) ? far : near;
+    return placement.isSafeOn(far) ? far : otherwise;
+  }
+
+  /** While a zone is away no group is whole, and others stand in for the members that are down. */
+  private boolean isFit(List<Integer> group) {
+    List<Integer> up = group.stream().filter(ledger.state().cluster()::isUp).toList();
+    return 2 * up.size() > group.size()
+        && up.stream().allMatch(id -> placement.takesCopies(id) && trusts(id));
   }
 
   /** The same for a marker, which goes to full disks if it must, since it may free them. */

@@ -25,6 +25,7 @@ import winnow.verdict.round.Report;
 /** An extent that this node writes: its pieces from being sent until they are numbered. */
 final class OpenExtent implements Replication.Listener {
   private static final long RETRY_MILLIS = 100;
+  private static final long FAST_MILLIS = 60_000;
 
   private static final class Placed {
     final StatementPiece piece;
@@ -146,6 +147,13 @@ final class OpenExtent implements Replication.Listener {
     return Math.max(
         Math.max((double) rows / limits.rows(), (double) bytes / limits.bytes()),
         Math.max(roundsShare, age / limits.ageMillisAt(rows)));
+  }
+
+  /** Whether rows have filled half of it within a minute. */
+  boolean fillsFast() {
+    Limits limits = context.limits();
+    return context.host().nowMillis() - firstRowMillis < FAST_MILLIS
+        && (2L * rows >= limits.rows() || 2 * bytes >= limits.bytes());
   }
 
   boolean takes(StatementPiece piece) {

@@ -278,9 +278,7 @@ final class TableWriter {
     if (opening || now() < openNotBeforeMillis) {
       return;
     }
-    int rows = context.limits().rows();
-    List<Integer> holders =
-        marker ? context.holders().chooseForMarker(rows) : context.holders().choose(rows);
+    List<Integer> holders = chooseHolders();
     if (holders.isEmpty()) {
       obstacle = TOO_FEW;
       return;
@@ -303,6 +301,16 @@ final class TableWriter {
           obstacle = failure.getMessage();
           openNotBeforeMillis = now() + RETRY_MILLIS;
         });
+  }
+
+  private List<Integer> chooseHolders() {
+    int rows = context.limits().rows();
+    if (marker) {
+      return context.holders().chooseForMarker(rows);
+    }
+    return extents().stream().anyMatch(OpenExtent::fillsFast)
+        ? context.holders().chooseForFastFeed(rows)
+        : context.holders().choose(rows);
   }
 
   /** Fails the refused parts that are in no extent, and makes new pieces of their neighbours. */

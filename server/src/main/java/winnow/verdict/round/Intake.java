@@ -15,9 +15,16 @@ import winnow.cluster.ledger.OrderCommand.AtomicWrite;
 import winnow.cluster.ledger.OrderCommand.Length;
 import winnow.cluster.ledger.OrderCommand.Numbering;
 import winnow.cluster.ledger.OrderCommand.Progress;
+import winnow.verdict.round.credit.Pace;
 
 /** Durable rows that wait for their numbers, and the fair choice of those in the next round. */
 final class Intake {
+  /**
+   * A large cluster's round takes no more of one extent, unless they are one statement. As many
+   * random keys fit in one message. If a slice does not, every shard has to ask for its share.
+   */
+  private static final int LARGE_CLUSTER_SLICE_ROWS = 400_000;
+
   private record Sized(AtomicWrite atomicWrite, long vettedAt, long bytes) {}
 
   /** The extent that was served longest ago comes first. */
@@ -166,6 +173,7 @@ final class Intake {
   private List<Length> share(LedgerState state, long allowanceRows) {
     Map<Long, Integer> chosen = new LinkedHashMap<>();
     long left = allowanceRows;
+    int mostRows = Pace.isLarge(state.cluster()) ? LARGE_CLUSTER_SLICE_ROWS : Integer.MAX_VALUE;
     for (boolean equalShares : new boolean[] {true, false}) {
       int unserved = waiting.size();
       for (Report.Durable report : waiting.values()) {
@@ -175,7 +183,8 @@ final class Intake {
           int from = chosen.getOrDefault(extent.id(), extent.rows());
           int to = from;
           for (int boundary : report.boundaries()) {
-            if (boundary > to && (boundary - from <= share || to == extent.rows())) {
+            boolean fits = boundary - from <= share && boundary - extent.rows() <= mostRows;
+            if (boundary > to && (fits || to == extent.rows())) {
               to = boundary;
             }
           }
