@@ -189,6 +189,9 @@ class PositionFormsTest extends OnFollowedTable {
         "_seq - 2 >= (SELECT min(_seq) FROM t)",
         "_seq >= (SELECT _seq FROM t WHERE id = 1) + 2",
         "_seq >= (SELECT min(_seq + 2) FROM raw.t)",
+        "_seq >= (SELECT max(m) FROM (SELECT min(_seq + 2) AS m FROM t) first)",
+        "_seq >= (SELECT 2 - max(0 - _seq) FROM t)",
+        "_seq >= (SELECT 2 - max(-_seq) FROM t)",
         "_seq >= (SELECT _seq FROM t ORDER BY _seq LIMIT 1) + 2",
         "_seq >= (SELECT max(_seq) + 1 FROM (SELECT _seq FROM t ORDER BY _seq LIMIT 2) seen)"
       })

@@ -288,7 +288,9 @@ final class NumberUses {
     if (PICKS.contains(function) && filter.equals(Expr.Literal.TRUE)) {
       Value each = parts.getFirst();
       Value one = new Value(each.form, each.rows, false, each.hasDefault, each.isEarliest);
-      return function.equals("min") ? one.ofEarliest() : one;
+      // The greatest of some computed values may be that of the first row.
+      boolean mayBeFirst = each.form == Form.OTHER && function.equals("max");
+      return mayBeFirst || function.equals("min") ? one.ofEarliest() : one;
     }
     return function.equals("count") ? Value.NONE : Value.computedFrom(parts, false);
   }

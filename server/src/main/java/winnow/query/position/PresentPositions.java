@@ -45,7 +45,12 @@ record PresentPositions(long table) {
       case Expr.Call call when SHIFTS.contains(call.function()) -> {
         List<Expr> varying =
             call.arguments().stream().filter(each -> !each.columns().isEmpty()).toList();
-        yield switch (varying.size() == 1 ? partOf(plan, varying.getFirst()) : Part.OTHER) {
+        // Subtracting the numbers would turn the table's start into its end.
+        boolean turns =
+            call.function().equals("-") && !call.arguments().getLast().columns().isEmpty();
+        yield switch (varying.size() == 1 && !turns
+            ? partOf(plan, varying.getFirst())
+            : Part.OTHER) {
           case ALL, ALL_SHIFTED -> Part.ALL_SHIFTED;
           case FROM_THE_END -> Part.FROM_THE_END;
           case FIRST, OTHER -> Part.OTHER;
@@ -86,7 +91,12 @@ record PresentPositions(long table) {
     }
     Part part = partOf(rows, call.arguments().getFirst());
     return switch (call.function()) {
-      case "min" -> part == Part.ALL ? Part.FIRST : part;
+      case "min" ->
+          switch (part) {
+            case ALL -> Part.FIRST;
+            case ALL_SHIFTED -> Part.OTHER;
+            default -> part;
+          };
       case "max" -> part == Part.ALL || part == Part.ALL_SHIFTED ? Part.FROM_THE_END : part;
       case Aggregates.ONLY_VALUE -> part;
       default -> Part.OTHER;
