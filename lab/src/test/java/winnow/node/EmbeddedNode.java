@@ -10,7 +10,10 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -25,6 +28,7 @@ import winnow.base.host.Network;
 import winnow.base.host.Settings;
 import winnow.base.net.NettyNetwork;
 import winnow.cluster.ledger.Cluster;
+import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.raft.RaftLedger;
@@ -131,13 +135,32 @@ public final class EmbeddedNode implements AutoCloseable {
         real -> answering(Ledger.class, real, "state", () -> shown.apply(real.state())));
   }
 
+  /** One whose services propose through this, which is given the real ledger. */
+  public static EmbeddedNode startWithProposals(
+      Path dir, BiFunction<Ledger, Command, CompletableFuture<Long>> propose) throws IOException {
+    return new EmbeddedNode(
+        dir.resolve("node-0"),
+        new Settings(Map.of()),
+        UnaryOperator.identity(),
+        real ->
+            answeringCalls(
+                Ledger.class, real, "propose", given -> propose.apply(real, (Command) given[0])));
+  }
+
   /** The real thing, but for the answer of one method. */
   private static <T> T answering(Class<T> type, T real, String name, Supplier<Object> answer) {
+    return answeringCalls(type, real, name, _ -> answer.get());
+  }
+
+  private static <T> T answeringCalls(
+      Class<T> type, T real, String name, Function<Object[], Object> answer) {
     return Reflection.newProxy(
         type,
         (_, method, arguments) -> {
           try {
-            return method.getName().equals(name) ? answer.get() : method.invoke(real, arguments);
+            return method.getName().equals(name)
+                ? answer.apply(arguments)
+                : method.invoke(real, arguments);
           } catch (InvocationTargetException failure) {
             throw failure.getCause();
           }

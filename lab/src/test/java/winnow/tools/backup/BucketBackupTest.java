@@ -18,7 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import winnow.base.bucket.ObjectStore;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.Storage;
 import winnow.cluster.ledger.StorageCommand;
 import winnow.door.backup.BackupCut;
@@ -449,6 +454,63 @@ class BucketBackupTest {
 
       execute(db, server.setting("p", "").replace(server.endpoint(), way.endpoint()));
       assertThat(Storage.in(node.ledger().state()).hasLoss()).as("with new keys").isTrue();
+
+      for (String away : List.of(server.setting("q", ""), "ALTER CLUSTER RESET STORAGE")) {
+        execute(db, away);
+        execute(db, server.setting("p", "").replace(server.endpoint(), way.endpoint()));
+        assertThat(Storage.in(node.ledger().state()).hasLoss()).as(away).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void noCheckpointRestsOnALostTailWhoseExtentHasBecomeAStub() throws Exception {
+    try (EmbeddedNode node = EmbeddedNode.start(dir, SETTINGS);
+        Connection db = node.connect(0)) {
+      execute(db, TABLE);
+      insert(db, 0, 100);
+      execute(db, server.setting("p", ""));
+      awaitCheckpoint(db);
+      execute(db, "ALTER CLUSTER RESET STORAGE");
+      insert(db, 100, 400);
+      await(() -> number(db, "SELECT count(*) FROM sys.extents WHERE state = 'frozen'") == 1);
+      execute(db, "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()"));
+      await(() -> stubs() == 1);
+      server.request("/" + server.objects("p/tails/").getFirst(), "-XDELETE");
+
+      execute(db, server.setting("p", ""));
+
+      await(() -> Storage.in(node.ledger().state()).hasLoss());
+      assertThat(Storage.in(node.ledger().state()).last().watermark()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void aCheckpointLetsNoRowExpireOnceAnotherStorageHasBeenSet() throws Exception {
+    AtomicBoolean hasNoted = new AtomicBoolean();
+    BiFunction<Ledger, Command, CompletableFuture<Long>> overtaken =
+        (real, command) -> {
+          if (hasNoted.get() || !command.toString().contains("NoteBackup")) {
+            return real.propose(command);
+          }
+          // Nothing can be saved there, since the keys are not those of any store.
+          Storage old = Storage.in(real.state());
+          var keys = new Storage.Keys("none", "");
+          var moved = new Storage(old.id() + 1, old.address(), keys, Storage.Saved.none(0), null);
+          return real.propose(new StorageCommand.SetStorage(old.id(), moved, false))
+              .thenCompose(_ -> real.propose(command))
+              .whenComplete((_, _) -> hasNoted.set(true));
+        };
+    try (EmbeddedNode node = EmbeddedNode.startWithProposals(dir, overtaken);
+        Connection db = node.connect(0)) {
+      execute(db, TABLE + " WITH (expire_after_backup = on)");
+      insert(db, 0, 10);
+      String expire = "ALTER TABLE t EXPIRE BEFORE " + number(db, "SELECT watermark()");
+
+      execute(db, server.setting("p", ""));
+      await(hasNoted::get);
+
+      assertThatThrownBy(() -> execute(db, expire)).hasMessageContaining("expire_after_backup");
     }
   }
 

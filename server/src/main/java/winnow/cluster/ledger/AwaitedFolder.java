@@ -33,7 +33,7 @@ public final class AwaitedFolder {
    * taking over. Gives the awaited folder's name, which is empty if there is none.
    */
   public static CompletableFuture<String> note(
-      Ledger ledger, LifetimeCommand.NoteBackup backup, String folder, boolean takeOver) {
+      Ledger ledger, Command backup, String folder, boolean takeOver) {
     String awaited = in(ledger.state().catalog());
     if (awaited == null || takeOver) {
       return proposeIf(ledger, awaited, await(folder))

@@ -139,8 +139,7 @@ public record Storage(
         source.last.number == 0 || continues(source)
             ? null
             : new Predecessor(reader.id, source.address, reader.keys, source.last);
-    Trouble known = old.hasLoss() && continues(old) ? old.trouble : trouble;
-    return new Storage(id, address, keys, last, known, old.cold, needed);
+    return new Storage(id, address, keys, last, trouble, old.cold, needed);
   }
 
   /**

@@ -31,7 +31,11 @@ public sealed interface StorageCommand extends Command {
         keepColdRowsInReach(state, old);
       }
       LedgerState changed =
-          state.withStorage(old == null || next == null ? next : next.succeeding(old));
+          state.withStorage(
+              next == null
+                  ? null
+                  : BucketLosses.recalling(
+                      state.catalog(), old == null ? next : next.succeeding(old)));
       if (takeOver) {
         changed = AwaitedFolder.await(AwaitedFolder.BUCKET).apply(changed);
       }
@@ -103,7 +107,9 @@ public sealed interface StorageCommand extends Command {
       if (old == null || old.id() != storage) {
         throw changedMeanwhile();
       }
-      return saved.number() > old.last().number() ? state.withStorage(old.with(saved)) : state;
+      return saved.number() > old.last().number()
+          ? state.withStorage(old.with(saved)).with(BucketLosses.ended(state.catalog(), old))
+          : state;
     }
   }
 
@@ -123,15 +129,18 @@ public sealed interface StorageCommand extends Command {
         return state;
       }
       LedgerState noted = state.withStorage(old.with(trouble));
-      return trouble.isLoss() ? distrusting(noted) : noted;
+      return trouble.isLoss()
+          ? distrusting(noted.with(BucketLosses.noted(state.catalog(), old, trouble)))
+          : noted;
     }
   }
 
   /** The state in which no checkpoint so far lets rows expire. */
   private static LedgerState distrusting(LedgerState state) {
+    LedgerState marked = state.with(BucketLosses.distrustedAt(state.catalog(), state.index()));
     return AwaitedFolder.BUCKET.equals(AwaitedFolder.in(state.catalog()))
-        ? LifetimeCommand.withoutBackups(state)
-        : state;
+        ? LifetimeCommand.withoutBackups(marked)
+        : marked;
   }
 
   private static WinnowException changedMeanwhile() {

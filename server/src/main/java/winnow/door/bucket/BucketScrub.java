@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.bucket.ObjectStore;
 import winnow.base.host.Setting;
@@ -51,15 +53,19 @@ record BucketScrub(
         "Put it back, or set the storage to a new prefix.");
   }
 
-  /** Fails with {@link #LOST}, or gives the page at which the next checkpoint goes on. */
-  CompletableFuture<String> after(StoredCheckpoint before) {
+  /**
+   * Fails with {@link #LOST}, or gives the page at which the next checkpoint goes on.
+   *
+   * @param added what this checkpoint has uploaded
+   */
+  CompletableFuture<String> after(StoredCheckpoint before, List<Piece> added) {
     return page(before)
         .thenComposeAsync(
             page -> {
               List<SavedItem> items = new ArrayList<>(page.items());
               // Each try takes the same sample, or the next would clear the alarm of this one.
               Collections.shuffle(items, new SplittableRandom(before.number()));
-              items.addAll(someOpenTails(before));
+              items.addAll(neededTails(before, added));
               items.removeIf(
                   item -> item instanceof Piece p && state.catalog().table(p.table()) == null);
               return checkAll(items).thenApply(_ -> page.before());
@@ -103,11 +109,24 @@ record BucketScrub(
             .thenApply(ItemPage.FORMAT::open);
   }
 
-  private List<Piece> someOpenTails(StoredCheckpoint before) {
+  /** Some of the open extents', and all of those that have ended without a whole segment. */
+  private List<Piece> neededTails(StoredCheckpoint before, List<Piece> added) {
+    Set<Long> replaced =
+        added.stream()
+            .filter(piece -> piece.kind() == SavedItem.Kind.SEGMENT)
+            .map(Piece::extent)
+            .collect(Collectors.toSet());
     List<Piece> tails = new ArrayList<>(before.tails());
     Collections.shuffle(tails, new SplittableRandom(before.number()));
-    tails.removeIf(tail -> !state.extents().unfrozen().containsKey(tail.extent()));
-    return tails.subList(0, Math.min(MOST_TAILS, tails.size()));
+    List<Piece> needed = new ArrayList<>();
+    int open = 0;
+    for (Piece tail : tails) {
+      boolean isOpen = state.extents().unfrozen().containsKey(tail.extent());
+      if (isOpen ? open++ < MOST_TAILS : !replaced.contains(tail.extent())) {
+        needed.add(tail);
+      }
+    }
+    return needed;
   }
 
   /** All must have their sizes. The first ones, up to the setting's bytes, are read through. */

@@ -13,9 +13,12 @@ import winnow.base.host.Host;
 import winnow.base.host.Setting;
 import winnow.base.row.Table;
 import winnow.cluster.ledger.AwaitedFolder;
+import winnow.cluster.ledger.BucketLosses;
+import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand;
+import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.Storage;
 import winnow.cluster.ledger.StorageCommand;
@@ -63,7 +66,9 @@ final class CheckpointTry {
           long millis = host.wallMillis();
           CompletableFuture<LedgerState> cut =
               then(settleTimes.get(), _ -> new CutPoint(ledger).betweenTransactionsOf(_ -> true));
-          return then(then(cut, state -> save(end, state, millis)), this::publish)
+          return then(
+                  then(cut, state -> save(end, state, millis)),
+                  outcome -> publish(outcome, cut.resultNow()))
               .thenApply(checkpoint -> new Recorded(checkpoint, cut.resultNow()));
         });
   }
@@ -80,7 +85,8 @@ final class CheckpointTry {
     CompletableFuture<List<SavedItem>> times =
         then(uploaded, _ -> saveTimes(cut, end.sound().cut().stampPages()));
     BucketScrub scrub = new BucketScrub(context, bucket, occasion, cut, this::isNeeded);
-    CompletableFuture<String> unscrubbed = then(times, _ -> scrub.after(end.sound()));
+    CompletableFuture<String> unscrubbed =
+        then(times, _ -> scrub.after(end.sound(), uploaded.resultNow()));
     return then(unscrubbed, _ -> scrub.confirm(uploaded.resultNow()))
         .thenApplyAsync(
             _ ->
@@ -121,7 +127,8 @@ final class CheckpointTry {
         });
   }
 
-  private CompletableFuture<StoredCheckpoint> publish(CheckpointPlan.Outcome outcome) {
+  private CompletableFuture<StoredCheckpoint> publish(
+      CheckpointPlan.Outcome outcome, LedgerState cut) {
     StoredCheckpoint next = outcome.checkpoint();
     var paged = inTurn(outcome.pages(), page -> HashedObjects.PAGES.write(bucket, page));
     var written = then(paged, _ -> chain.append(next));
@@ -129,11 +136,12 @@ final class CheckpointTry {
         then(
             written,
             _ -> ledger.propose(new StorageCommand.NoteCheckpoint(storage.id(), next.summary())));
-    return then(recorded, _ -> letRowsExpire(next.cut())).thenApply(_ -> next);
+    return then(recorded, _ -> letRowsExpire(next.cut(), BucketLosses.noneSince(cut.catalog())))
+        .thenApply(_ -> next);
   }
 
   /** Only for the tables that wait, so that the others' catalog does not change each minute. */
-  private CompletableFuture<?> letRowsExpire(BackupCut cut) {
+  private CompletableFuture<?> letRowsExpire(BackupCut cut, Premise isTrusted) {
     Catalog now = ledger.state().catalog();
     List<Long> waiting = new ArrayList<>();
     for (Table saved : cut.tables()) {
@@ -148,7 +156,8 @@ final class CheckpointTry {
         Lists.partition(waiting, TABLES_AT_ONCE),
         some -> {
           var note = new LifetimeCommand.NoteBackup(List.copyOf(some), cut.watermark());
-          return AwaitedFolder.note(ledger, note, AwaitedFolder.BUCKET, false);
+          return AwaitedFolder.note(
+              ledger, new Command.Provided(List.of(isTrusted), note), AwaitedFolder.BUCKET, false);
         });
   }
 
