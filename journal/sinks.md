@@ -21,6 +21,23 @@ Kafka's names come from the sink's name and not its id. With the id, a sink that
 
 `SinkRunTest` runs these steps under 4,000 seeds, with writers that fail or stand still around every call, and with repeated proposals.
 
+## After a swap
+
+The target has the old table's rows, and the new table has copies of those beside fed ones. A successor must write just the fed ones.
+
+| Option | Outcome |
+|---|---|
+| Start at the swap's number | Built first, and [wrong](bugs/sinks-lose-rows-at-a-swap.md) if a row is fed before the swap or copied after it. |
+| Keep each copy's spans of `_seq`, and write all other rows | Not built. A large transaction has many spans. And a row from before the swap that no query copied may be a client's own copy, or have been fed to both tables, so writing it can repeat it. |
+| Leave out the keys that the old table has | Not built. That table may be gone, and a swap is the way to change a key. |
+| Refuse the swap or the copy while a sink exists | Built first for copies. It misses all that happens between dropping one sink and creating the next. |
+| **Count the copied rows, and let the successor compare** | Built. The table's raw rows below the swap and the last copy must be exactly that many. So one number parts the two kinds, or the sink stops. |
+
+The counts are catalog properties, one for each transaction, so a proposal that is repeated adds nothing twice. A copy is noted as unknown before its commit, and gets its count after it.
+A crash in between leaves it unknown, which stops a successor. A copy notes itself and then looks for a successor, and a successor does the reverse, so they cannot both go ahead.
+
+Only tables that have had a sink are followed, so other copies cost nothing. A copy through another table or a join counts as unknown. Rows that a client loads after the swap cannot be told from fed ones, and are written.
+
 ## In the simulator
 
 A writer blocks, and the simulator has one thread. Rewriting it as a state machine would have meant wrapping Kafka's and Iceberg's blocking libraries too.
@@ -48,7 +65,7 @@ Random pauses rarely hit the moment between the ledger's answer and the target's
 | Large transactions | They may span commits, as they span watermarks. Kafka aborts a transaction after a minute. |
 | Cold rows | They are read like any others. |
 | Rights | Admins only. The first `sys.sinks` showed every role all sinks, as stopped, since it took a hidden table for a dropped one. A tester found that. |
-| Backup and restore | Sinks are named and not restored. The target's position names the old cluster, so a new sink stops until it is given a start. A lake that is ahead of the backup [needs a new URL](bugs/lake-duplicates-after-restore.md). |
+| Backup and restore | Sinks are named and not restored. Nodes that are put back to copies keep the cluster's id, so the ledger [keeps a dropped sink's position](bugs/sink-trusts-its-targets-position.md). The target's position names the old cluster, so a new sink stops until it is given a start. A lake that is ahead of the backup [needs a new URL](bugs/lake-duplicates-after-restore.md). |
 | A full disk | A sort that cannot spill is halved. Files for Iceberg are made in memory. A node whose reserve was set above its free space refused inserts, and both sinks still wrote a backlog of 400,000 rows of 400 bytes. With no byte left, the ledger could not note commits, which was not tried. |
 | A wrong clock | It changes `lag_ms`, and the times of messages and snapshots. Under `faketime`, Kafka refused messages that were two days ahead, and the sink retried. It took those that were 30 days behind, which a topic's retention counts as old. For Iceberg, see below. |
 | A half-upgraded cluster | The statements are refused until it is finalized, on old nodes and new. Tried from 0.7.0. Export works through both. |

@@ -18,20 +18,16 @@ Three fixes caused a worse bug than they mended, and were changed or undone: [a 
 
 ## Leads that nobody has followed
 
-These could lose rows or give a wrong answer:
+Nine were followed later, on a real node with MinIO, and all repeated. Eight are mended: see [sinks at a swap](bugs/sinks-lose-rows-at-a-swap.md), [their targets' positions](bugs/sink-trusts-its-targets-position.md),
+[shifted values](bugs/block-shifts-values-after-a-drop.md), [positions](bugs/shifted-first-row-passes-as-the-end.md), [widening](bugs/widening-changes-a-view.md), [the bucket](bugs/bucket-losses-are-forgotten.md) and [`RETURNING`](bugs/returning-fails-after-a-rename.md).
+Of the bucket's three, the race was shown only by a test that holds a proposal back.
 
-- After all nodes are put back to copies, a sink that is made again takes the target's position from the lost history once the watermark has passed it (`SinkRun.first`).
-- An Iceberg table that another engine rolls back keeps its position.
-- A swap by `DROP TABLE` gives its sink no `start`.
-- A positional INSERT in a block that has read uses today's columns, so values shift after another connection's `DROP` and `ADD`. Seen once.
-- One `_differs` was false where a model had true, probably for a resend and a `DROP COLUMN` in one transaction.
-- `max` over `min(_seq + n)` passes the check of positions.
-- A known loss in the bucket is forgotten by setting another storage and then the first again. A lost tail whose extent has frozen as a stub is never checked. `letRowsExpire` names no storage, and may race `SET STORAGE`.
-- Widening `integer` to `bigint` changes a view's `sum(a) / 2` from 5 to 5.5, with no notice.
+The other is `_differs`. It is false for a resend that differs only in a column which its own transaction drops, and true if it differs in any other. That is [as designed](changed-columns.md#a-dropped-column-keeps-its-place):
+no watermark shows both that resend and that column. The manual's "when the resend came" had misled the tester's model, and is now exact. `ChangedColumnsTest.aResendIsNotCompared…` holds it. The tester's own run was not replayed.
 
 These would cost time or refuse work:
 
-- `ALTER TABLE r RENAME TO s; INSERT INTO s ... RETURNING` in one string stores the rows, and then fails with `22023`.
+- A rename in a transaction that also stores rows in the table counts as a swap, so a job that follows it by its new name has to start again.
 - At `1g`, an eighth Kafka sink gets no memory. A paused sink of a quiet table may stop for expired rows that never existed.
 - Look-ups took 14 s while indexes were made, in one crowded run. One read of `_differs` was refused after nodes were wiped, and did not repeat.
 

@@ -9,10 +9,11 @@
 | A sink that was made again after a week's pause wrote all rows again. | No position was taken for a new target. | A topic that has had messages, and has no position, needs a `start`. |
 | A sink with a wrong password was dropped and made again, as the manual says, and the rows that it had held back expired in between. | The hold went with the sink. | `DROP SINK` is refused while it holds, until the `retention` is reset. |
 
-Keeping each dropped sink's position in the ledger would spare a first sink into a used topic that option. But it would grow for ever, and not help a restored cluster.
+A tester of that fix showed that the new start was right only if the copy was filled before the swap and fed after it. On a real node with MinIO, a row that was fed to the copy earlier never reached the lake,
+and one that was copied between dropping one sink and creating the other came twice. A swap by `DROP TABLE` gave no start at all. Nothing recorded which of a table's rows were copies.
 
-**Open.** A tester of the fix showed that the new start is right only if the copy was filled before the swap and fed after it. Rows that are copied later come twice, and rows that were fed earlier never.
-One number cannot part the two kinds, and nothing records which of a table's rows were copied: the link has only the source's watermark, and goes at the swap. A fix has to keep the spans of `_seq` that each copying statement got, and have a successor's sink leave those out.
-Until then, copying after the swap is refused while either sink exists. `SinkTest.aSinkOfACopy…` shows that, and the skipped row.
+**Fix.** The ledger counts them, and the new sink [finds its own start](../sinks.md#after-a-swap), or stops. No message gives a start that has not been checked.
 
-**Tests.** `SinkTest.afterASwap…`, `oneThatIsMadeAgain…` and `aTopicThatHasHadRows…`.
+**Cost.** A transaction that copies from a table which has had a sink takes two more ledger entries, for the first 1,000 such transactions between two tables.
+
+**Tests.** `SinkSuccessionTest`, and `SinkTest.afterASwap…`, `aSinkOfACopy…`, `oneThatIsMadeAgain…` and `aTopicThatHasHadRows…`.

@@ -73,8 +73,17 @@ final class SinkClients {
             host,
             ledger,
             services,
-            (_, from, upTo, mostRows, _) ->
-                read(services, ledger.state(), from, Math.min(upTo - from, mostRows)),
+            new SinkRows.Source() {
+              @Override
+              public SinkRows read(long id, long from, long upTo, long mostRows, boolean inOrder) {
+                return winners(services, ledger.state(), from, Math.min(upTo - from, mostRows));
+              }
+
+              @Override
+              public long rawRowsBelow(long id, long watermark) {
+                throw new AssertionError("each target has had only this table's rows");
+              }
+            },
             weight -> harm(host, weight));
     processes.add(node);
     SinkWriters.start(
@@ -85,7 +94,7 @@ final class SinkClients {
                 : topic.producer(broker.awaitedOn(world, host)));
   }
 
-  private SinkRows read(Services services, LedgerState state, long from, long mostRows) {
+  private SinkRows winners(Services services, LedgerState state, long from, long mostRows) {
     long to = Math.min(state.watermark(), from + mostRows);
     Batch rows =
         WinnowException.await(SimThread.current().block(table.winners(services, state, from, to)));

@@ -1,5 +1,6 @@
 package winnow.node;
 
+import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import winnow.cluster.ledger.catalog.Catalog;
 import winnow.query.coordination.QueryContext;
 import winnow.query.engine.QueryEngine;
 import winnow.query.exec.memory.Reservation;
+import winnow.query.rewrite.TypedCalls;
 import winnow.query.schedule.Priority;
 
 /**
@@ -41,6 +43,11 @@ record TimedQueries(QueryEngine engine, Timer timer) implements QueryEngine {
   @Override
   public boolean readsColumn(Catalog catalog, String sql, long table, int column) {
     return engine.readsColumn(catalog, sql, table, column);
+  }
+
+  @Override
+  public Multiset<TypedCalls.Call> typedCalls(Catalog catalog, String sql) {
+    return engine.typedCalls(catalog, sql);
   }
 
   @Override

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.lab.cluster.LiveFiles;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
@@ -303,50 +302,44 @@ class SinkTest {
     run("DROP SINK again");
   }
 
-  /** One row is fed to the copy before the swap, and the old one would be copied after it. */
   @Test
-  void aSinkOfACopyGivesJustTheRowsThatWereFedToIt() throws Exception {
+  void aSinkOfACopyStopsRatherThanSkipARowThatWasFedToIt() throws Exception {
     run("CREATE TABLE mixed (id int PRIMARY KEY); INSERT INTO mixed VALUES (1)");
     create("mixed", 1, "");
     run("CREATE TABLE heir (id int PRIMARY KEY); INSERT INTO heir VALUES (2)");
     run("BEGIN; ALTER TABLE mixed RENAME TO former; ALTER TABLE heir RENAME TO mixed; COMMIT");
-    String swap = ask("SELECT watermark()").getFirst();
-    String copy = "INSERT INTO mixed TABLE former";
-    assertThatThrownBy(() -> run(copy)).hasMessageContaining("twice");
+    long swap = freshWatermark();
     awaitError("mixed", "stopped", "no longer named");
     run("DROP SINK mixed");
+
     run(sink("mixed") + " WITH (start " + swap + ")");
 
-    assertThatThrownBy(() -> run(copy)).hasMessageContaining("twice");
-
-    List<String> keys = drain("mixed").stream().map(message -> text(message.key())).toList();
+    awaitError("mixed", "stopped", "other rows than copies");
+    assertThat(broker.consume("mixed")).hasSize(1);
     run("DROP SINK mixed");
-
-    assertThat(keys).containsOnlyOnce("1");
-    KnownBug.shows("the fed row", () -> assertThat(keys).as("the fed row").contains("2"));
+    run(sink("mixed") + " WITH (start earliest)");
+    assertThat(drain("mixed")).map(message -> text(message.key())).containsExactly("1", "2");
+    assertThatThrownBy(() -> run("INSERT INTO mixed TABLE former")).hasMessageContaining("twice");
+    run("DROP SINK mixed");
   }
 
   @Test
-  void afterASwapItWritesTheOldRowsAndStopsAndSoDoesItsSuccessor() throws Exception {
+  void afterASwapItWritesTheOldRowsAndStopsAndItsSuccessorGoesOn() throws Exception {
     run("CREATE TABLE swapped (id int PRIMARY KEY); INSERT INTO swapped VALUES (1)");
     create("swapped", 1, "WITH (enabled false)");
-    run("CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1), (2)");
+    run("CREATE TABLE fresh (PRIMARY KEY (id)) AS TABLE swapped");
     run("BEGIN; ALTER TABLE swapped RENAME TO old; ALTER TABLE fresh RENAME TO swapped; COMMIT");
     String swap = ask("SELECT watermark()").getFirst();
     run("INSERT INTO swapped VALUES (3)");
     assertThatThrownBy(() -> run("DROP TABLE old")).hasMessageContaining("has written only");
     run("ALTER SINK swapped ENABLE");
     awaitError("swapped", "stopped", "no longer named");
-    awaitError("swapped", "stopped", "goes on with start " + swap);
     assertThat(ask("SELECT position FROM sys.sinks WHERE name = 'swapped'")).containsExactly(swap);
     run("DROP TABLE old");
     assertThat(broker.consume("swapped")).hasSize(1);
 
     run("DROP SINK swapped");
     run(sink("swapped"));
-    awaitError("swapped", "stopped", "of another table");
-    run("DROP SINK swapped");
-    run(sink("swapped") + " WITH (start " + swap + ")");
     assertThat(drain("swapped")).map(message -> text(message.key())).containsExactly("1", "3");
     run("DROP TABLE swapped");
     awaitError("swapped", "stopped", "dropped");

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import winnow.lab.cluster.KeptViews;
@@ -218,6 +219,74 @@ class ChangedColumnsTest {
     assertThat(rows(db, "SELECT _differs FROM excluded.t ORDER BY _seq"))
         .containsExactly("t", "f", "f", "f", "t");
     assertThat(number(db, "SELECT count(*) FROM excluded.t WHERE _differs")).isEqualTo(2);
+  }
+
+  /** At no watermark has the table both the resend and the column. */
+  @Test
+  void aResendIsNotComparedInAColumnThatItsOwnTransactionDrops() throws SQLException {
+    execute(
+        db,
+        """
+        BEGIN; INSERT INTO t VALUES ('other', 'a', 1, 7, 1.5, 'x'), ('first', 'a', 1, 8, 1.5, 'x');
+        ALTER TABLE t DROP note; COMMIT""");
+    assertThat(rows(db, "SELECT _differs FROM excluded.t ORDER BY _seq")).containsExactly("f", "t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE t", "INSERT INTO t VALUES ('third', 'c', 3, 3, 3, 'c')"})
+  void aTransactionsValuesDoNotMoveIntoOtherColumns(String first) throws Exception {
+    execute(db, "BEGIN; " + first + "; SAVEPOINT early");
+    execute(other, "ALTER TABLE t DROP n, ADD extra text");
+
+    for (String rows : List.of("VALUES ('', 'd', 4, 40, 4, 'd')", "SELECT '', 'd', 4, 40")) {
+      assertRefused("INSERT INTO t " + rows, "40001", "\"n\"");
+      execute(db, "ROLLBACK TO early");
+    }
+    CopyManager copies = db.unwrap(PGConnection.class).getCopyAPI();
+    assertThatThrownBy(
+            () -> copies.copyIn("COPY t FROM STDIN CSV", new StringReader("n,d,4,40,4,d\n")))
+        .hasMessageContaining("has been dropped");
+    execute(db, "ROLLBACK TO early; INSERT INTO t (ref, id, amount) VALUES ('d', 4, 4); COMMIT");
+
+    execute(db, "BEGIN; " + first.replace("3, 3, 3", "3, 3") + "; ALTER TABLE t DROP note");
+    execute(db, "INSERT INTO t VALUES ('e', 5, 5); COMMIT");
+    assertThat(rows(db, "SELECT amount FROM t WHERE id > 3 ORDER BY id"))
+        .containsExactly("4.00", "5.00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(n) / 2 AS x FROM t",
+        "SELECT id FROM t GROUP BY id HAVING sum(n) / 2 > 3",
+        "SELECT (100 / sum(n) OVER ())::text AS x FROM t",
+        "SELECT sqrt(sum(n)) AS x FROM t",
+        "SELECT total / 2 AS x FROM totals",
+        "SELECT n << 30 AS x FROM t",
+        "SELECT to_hex(-n) AS x FROM t"
+      })
+  void noColumnIsWidenedUnderAViewWhoseAnswerCouldChange(String query) throws SQLException {
+    execute(db, "CREATE VIEW totals AS SELECT sum(n) AS total FROM t; CREATE VIEW v AS " + query);
+    assertRefused(WIDEN, "0A000", "view \"v\" could give other answers");
+  }
+
+  @Test
+  void ordinaryViewsAnswerAlikeOverWiderColumns() throws SQLException {
+    List<String> outputs =
+        """
+        sum(n) + 1, sum(n) * 2 - min(n), coalesce(sum(n), 0), abs(sum(n)), sum(n) % 4, -sum(n)
+        sum(n / 2), max(n) / 2, sum(n)::bigint / 2, sum(n) / 2.0, sum(n)::numeric / count(*)
+        avg(n), round(avg(n), 2), round(100.0 * sum(n) / nullif(sum(id), 0), 1), sum(n)::float8 / 3
+        sum(amount) / 3, avg(amount), round(sum(amount * n), 1), stddev(amount), sum(amount) / sum(n)
+        max(length(ref)), max(upper(ref) || n), to_char(sum(n), '999'), greatest(sum(n), 3)
+        CASE WHEN sum(n) > 3 THEN sum(n) END, count(*) FILTER (WHERE n % 2 = 1), sum(n) * 0.5::real"""
+            .lines()
+            .map(line -> "SELECT concat_ws('|', " + line + ") AS x FROM t")
+            .toList();
+    execute(db, "CREATE VIEW v AS " + String.join(" UNION ALL ", outputs));
+    List<String> before = rows(db, "TABLE v");
+    execute(db, WIDEN);
+    assertThat(rows(db, "TABLE v")).containsExactlyInAnyOrderElementsOf(before);
   }
 
   @Test

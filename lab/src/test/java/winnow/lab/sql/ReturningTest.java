@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -61,6 +62,26 @@ class ReturningTest {
         """
         DROP TABLE IF EXISTS t, u; CREATE TABLE t (id int PRIMARY KEY, sender int DEFAULT -1);
         CREATE TABLE u (id int PRIMARY KEY)""");
+  }
+
+  @Test
+  void itReturnsRowsThatComeWithTheirTablesNewName() throws SQLException {
+    for (String change :
+        List.of(
+            "ALTER TABLE u RENAME TO renamed; INSERT INTO renamed",
+            "DROP TABLE t; ALTER TABLE renamed RENAME TO t; INSERT INTO t")) {
+      int id = change.length();
+      try (Statement statement = db.createStatement()) {
+        boolean hasRows = statement.execute(change + " VALUES (" + id + ") RETURNING id");
+        while (!hasRows) {
+          assertThat(statement.getUpdateCount()).isNotNegative();
+          hasRows = statement.getMoreResults();
+        }
+        ResultSet winners = statement.getResultSet();
+        assertThat(winners.next()).isTrue();
+        assertThat(winners.getInt(1)).isEqualTo(id);
+      }
+    }
   }
 
   @Test

@@ -283,6 +283,41 @@ class LakeSinkTest {
     run("DROP SINK early");
   }
 
+  @Test
+  void aSinkStopsWhileItsTableIsRolledBack() throws Exception {
+    run("CREATE TABLE undone (id int PRIMARY KEY); INSERT INTO undone VALUES (1)");
+    run(sink("undone", "undone", ""));
+    awaitCaughtUp("undone");
+    run("INSERT INTO undone VALUES (2)");
+    awaitCaughtUp("undone");
+
+    makeCurrent("undone", 0);
+    run("INSERT INTO undone VALUES (3)");
+    await("SELECT last_error LIKE '%rolled back%' FROM sys.sinks WHERE name = 'undone'");
+
+    makeCurrent("undone", 1);
+    run("ALTER SINK undone ENABLE");
+    awaitCaughtUp("undone");
+    assertThat(lakes.read("undone").getLast()).matches("\\d+;1;2;3");
+    run("DROP SINK undone");
+  }
+
+  /** As another engine does it, by a further version of the metadata. */
+  private static void makeCurrent(String lake, int snapshot) throws IOException {
+    try (S3Bucket bucket = server.open(lake + "/metadata")) {
+      int last = hint(bucket);
+      ObjectNode next;
+      do {
+        next = version(bucket, last++);
+        JsonNode id = next.get("snapshots").get(snapshot).get("snapshot-id");
+        next.set("current-snapshot-id", id);
+        next.withObject("/refs/main").set("snapshot-id", id);
+        next.putArray("snapshot-log");
+        bucket.putIfAbsent("v" + last + ".metadata.json", next.toString().getBytes(UTF_8)).join();
+      } while (!next.equals(version(bucket, last)));
+    }
+  }
+
   private static ObjectNode version(S3Bucket metadata, int number) throws IOException {
     byte[] text = metadata.read("v" + number + ".metadata.json").join().orElseThrow();
     return (ObjectNode) new ObjectMapper().readTree(text);

@@ -59,7 +59,7 @@ public sealed interface CatalogCommand extends Command
       StoredSink.requireWritten(state, dropped);
       return state
           .with(
-              Relations.release(state.catalog(), table, dropped.name())
+              Relations.release(SinkHistory.without(state.catalog(), table), table, dropped.name())
                   .without(dropped, state.index()))
           .with(state.extents().drop(table, state.watermark()));
     }

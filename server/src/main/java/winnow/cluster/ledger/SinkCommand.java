@@ -26,14 +26,21 @@ public sealed interface SinkCommand extends Command {
       }
       StoredSink made =
           new StoredSink(id, settings, enabled, Progress.startingAt(start), 0, null, 0);
-      return state.withSinks(state.sinks().plus(id, made));
+      return state
+          .with(SinkHistory.withSinkOf(state.catalog(), settings.table()))
+          .withSinks(state.sinks().plus(id, made));
     }
   }
 
   record RemoveSink(long id) implements SinkCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      return state.withSinks(state.sinks().minus(id));
+      StoredSink old = state.sinks().get(id);
+      return old == null
+          ? state
+          : state
+              .with(SinkHistory.withDropped(state.catalog(), old))
+              .withSinks(state.sinks().minus(id));
     }
   }
 

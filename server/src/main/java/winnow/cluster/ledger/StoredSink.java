@@ -43,7 +43,12 @@ public record StoredSink(
       long holdMillis,
       boolean resumes,
       Map<String, String> options,
-      Map<String, Storage.Keys> passwords) {}
+      Map<String, Storage.Keys> passwords) {
+    /** Only a start that is to be checked stays among the options. */
+    public boolean hasStartToCheck() {
+      return options.containsKey("start");
+    }
+  }
 
   /** Where the rows go. */
   public sealed interface Destination {

@@ -1,6 +1,8 @@
 package winnow.door.definition;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ import winnow.door.session.syntax.Cell;
 import winnow.door.session.syntax.Statement;
 import winnow.query.engine.QueryEngine;
 import winnow.query.projection.Projections;
+import winnow.query.rewrite.TypedCalls;
 import winnow.query.sql.syntax.Tokens;
 
 /** What statements do to a table's columns, and to the views that read those. */
@@ -43,6 +46,9 @@ final class ColumnDefinitions {
 
   /** Every plan that scans a table carries its defaults. */
   private static final int MAX_DEFAULT_BYTES = 1 << 10;
+
+  private static final String REMAKE =
+      "Drop the view, and make it again after the change, in one transaction.";
 
   private final RelationDefinitions relations;
   private final CatalogEdit edit;
@@ -123,13 +129,29 @@ final class ColumnDefinitions {
     if (field(table, set.column()).type().equals(set.type())) {
       return;
     }
+    Catalog before = edit.catalog();
     change(table, new ColumnCommand.WidenColumn(table.id(), set.column(), set.type()));
     checkWidth(Objects.requireNonNull(edit.catalog().table(table.id())).fields().size());
     for (View view : readers(table)) {
       List<Field> fields = ofView(view, () -> fieldsOf(view));
+      requireSameAnswers(view, before);
       if (!fields.equals(view.fields())) {
         edit.add(new RelationCommand.RetypeView(view.id(), fields), view.name(), null);
       }
+    }
+  }
+
+  private void requireSameAnswers(View view, Catalog before) {
+    Multiset<TypedCalls.Call> was = ofView(view, () -> engine.typedCalls(before, rowsOf(view)));
+    Multiset<TypedCalls.Call> is = engine.typedCalls(edit.catalog(), rowsOf(view));
+    if (!was.equals(is)) {
+      Multiset<TypedCalls.Call> changed =
+          Multisets.sum(Multisets.difference(was, is), Multisets.difference(is, was));
+      throw new WinnowException(
+          SqlState.NOT_SUPPORTED,
+          "view \"%s\" could give other answers, since its \"%s\" would work on another type"
+              .formatted(view.name(), changed.iterator().next().function()),
+          REMAKE + " Cast that operand to keep its type.");
     }
   }
 
@@ -229,7 +251,7 @@ final class ColumnDefinitions {
       throw new WinnowException(
           SqlState.NOT_SUPPORTED,
           "view \"" + view.name() + "\" would no longer work: " + failure.getMessage(),
-          "Drop the view, and make it again after the change, in one transaction.");
+          REMAKE);
     }
   }
 

@@ -98,7 +98,7 @@ record RelationDefinitions(Sessions node, CatalogEdit edit) {
               List.of(),
               target ->
                   new SelectedRows(selected, query.fields(), target, session.variables().zone()));
-      query.noteCopiedTo(session.table(create.name()));
+      query.noteCopiedTo(session.table(create.name()), rows);
       return "SELECT " + rows;
     }
   }

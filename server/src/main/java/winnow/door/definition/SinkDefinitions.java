@@ -122,6 +122,9 @@ public final class SinkDefinitions {
             : checked(new StoredSink.Topic(create.place(), create.topic()), options, table);
     String start = options.remove("start");
     long position = position(start == null ? "earliest" : start, table);
+    if (start != null && start.matches("[0-9]+") && edit.session().variables().checksCopies()) {
+      options.put("start", start);
+    }
     long holdMillis = KeptTime.millis("hold_expiry", options.getOrDefault("hold_expiry", "1 day"));
     boolean enabled = !"false".equals(options.remove("enabled"));
     for (String option : Subscription.PASSWORDS) {

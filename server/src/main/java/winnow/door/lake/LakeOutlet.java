@@ -41,6 +41,10 @@ public final class LakeOutlet implements SinkOutlet {
   private static final String POSITION = "winnow.position";
   private static final String WRITER = "winnow.writer";
   private static final String WATERMARK = "winnow.watermark";
+
+  /** The sequence number of the last snapshot that a sink has appended. */
+  private static final String APPENDED = "winnow.appended";
+
   private static final int FORMAT_VERSION = 2;
 
   /** Manifests are read and merged in memory. */
@@ -91,10 +95,28 @@ public final class LakeOutlet implements SinkOutlet {
     if (!found.properties().containsKey(WRITER) || !found.location().equals(files.url())) {
       throw new Impasse(files.url() + " holds a table that no sink has made there");
     }
+    if (hasBeenRolledBack(found)) {
+      throw new Impasse(
+          "its target has been rolled back, and lacks rows below its position. Make the last"
+              + " snapshot that the sink wrote current again, or use a new URL");
+    }
     Map<String, String> claim = Map.of(WRITER, UUID.randomUUID().toString());
     published =
         versions.publish(found, base -> TableMetadata.buildFrom(base).setProperties(claim).build());
     return stored();
+  }
+
+  /** Another engine may add snapshots after the last append, and then let that one expire. */
+  private static boolean hasBeenRolledBack(TableMetadata table) {
+    long appended = table.propertyAsLong(APPENDED, 0);
+    Snapshot oldest = table.currentSnapshot();
+    while (oldest != null && oldest.sequenceNumber() > appended && oldest.parentId() != null) {
+      oldest = table.snapshot(oldest.parentId());
+      if (oldest == null) {
+        return table.snapshots().stream().anyMatch(one -> one.sequenceNumber() == appended);
+      }
+    }
+    return appended > 0 && (oldest == null || oldest.sequenceNumber() != appended);
   }
 
   private TableMetadata newTable() {
@@ -241,7 +263,8 @@ public final class LakeOutlet implements SinkOutlet {
     AppendFiles append = new BaseTable(draft, files.url(), _ -> {}).newAppend();
     added.forEach(append::appendFile);
     append.set(WATERMARK, Long.toString(watermark)).commit();
-    return draft.current();
+    String number = Long.toString(draft.current().currentSnapshot().sequenceNumber());
+    return TableMetadata.buildFrom(draft.current()).setProperties(Map.of(APPENDED, number)).build();
   }
 
   /**

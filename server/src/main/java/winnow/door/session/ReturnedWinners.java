@@ -15,6 +15,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.catalog.Conflicts;
+import winnow.cluster.ledger.catalog.ExpiryBound;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.Transaction;
 import winnow.query.exec.vector.Streams;
@@ -26,18 +27,22 @@ import winnow.query.sql.syntax.Tokens;
  */
 final class ReturnedWinners {
   private final Supplier<SessionQuery> preparing;
+  private final Sessions node;
   private final Session session;
   private final String table;
   private final SessionQuery query;
 
   ReturnedWinners(Sessions node, Session session, String table, Statement.Returning returning) {
+    this.node = node;
     this.session = session;
     this.table = table;
     String sql =
         "SELECT %s\nFROM public.%s AS %s WHERE %3$s._seq >= $1 AND %3$s._seq < $2 ORDER BY %3$s._seq"
             .formatted(
                 returning.list(), Identifiers.quote(table), Identifiers.quote(returning.alias()));
-    preparing = () -> new SessionQuery(node, session, sql, List.of(Type.INT8, Type.INT8));
+    preparing =
+        () ->
+            new SessionQuery(node, session, sql, List.of(Type.INT8, Type.INT8)).withoutPositions();
     query = preparing.get();
   }
 
@@ -59,19 +64,20 @@ final class ReturnedWinners {
       return new Result.Rows("INSERT 0", fields(), Batches.of(List.of()));
     }
     Transaction.Stored stored = transaction.storeToReturn(id);
-    List<Argument> range = List.of(number(stored.endSeq() - rows), number(stored.endSeq()));
-    return new Result.Rows("INSERT 0", fields(), winners(stored.table(), range));
+    return new Result.Rows(
+        "INSERT 0", fields(), winners(stored.table(), stored.endSeq() - rows, stored.endSeq()));
   }
 
   /**
    * The table's columns may have changed since the statement was prepared. The error for that must
    * not get out, since sessions and drivers answer it by running the statement again.
    */
-  private Batches winners(long id, List<Argument> range) {
+  private Batches winners(long id, long firstSeq, long endSeq) {
+    List<Argument> range = List.of(number(firstSeq), number(endSeq));
     for (SessionQuery current = query; ; current = preparing.get()) {
       int[] described = placesAmong(current.fields());
       try {
-        Batches all = ofTable(id, current, current.run(range));
+        Batches all = ofTable(id, firstSeq, current, current.run(range));
         return current == query ? all : Streams.map(all, batch -> batch.project(described));
       } catch (WinnowException failure) {
         if (!SessionQuery.RESULT_CHANGED.equals(failure.getMessage())) {
@@ -96,14 +102,20 @@ final class ReturnedWinners {
     return Conflicts.conflict("\"" + table + "\" is not as it was");
   }
 
-  /** Another table that has taken the name has no such rows, as if all had lost. */
-  private Batches ofTable(long id, SessionQuery reader, Batches winners) {
+  /**
+   * Another table that has taken the name has no such rows, as if all had lost. Nor has one in
+   * which they have expired.
+   */
+  private Batches ofTable(long id, long firstSeq, SessionQuery reader, Batches winners) {
     return new Batches() {
       @Override
       public @Nullable Batch next() {
         Batch batch = winners.next();
         if (!reader.reads(id)) {
           throw changed();
+        }
+        if (batch == null && node.ledger().state().catalog().floorOf(id).seq() > firstSeq) {
+          throw new WinnowException(ExpiryBound.EXPIRED, "the rows have expired meanwhile");
         }
         return batch;
       }

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +51,7 @@ public final class SessionQuery {
   private Set<Integer> keys = Set.of();
   private Set<Integer> plannedKeys = keys;
   private long readAt;
+  private boolean checksPositions = true;
 
   /** From which number on its last run gave all rows of its table. */
   private long wholeFrom;
@@ -124,6 +126,12 @@ public final class SessionQuery {
             .filter(isKey)
             .boxed()
             .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** For a query whose bounds on {@code _seq} are the server's own, and no job's position. */
+  SessionQuery withoutPositions() {
+    checksPositions = false;
+    return this;
   }
 
   /** Runs a whole statement's query, which sees what an implicit transaction wrote before it. */
@@ -218,7 +226,7 @@ public final class SessionQuery {
                     variables.zone(),
                     transaction.nowMicros(),
                     transaction.statementMicros(),
-                    variables.all(),
+                    settings(variables),
                     point == null || point.chosen()
                         ? access::shown
                         : catalog -> ClosedRows.coveredBy(access.shown(catalog), watermark),
@@ -229,6 +237,15 @@ public final class SessionQuery {
                         ? null
                         : (later, to) -> mayMove.getAsBoolean() && move(real, later, to)));
     return outsider && plan.viewsMayFail() ? new ValuelessErrors(rows) : rows;
+  }
+
+  private Map<String, String> settings(Variables variables) {
+    if (checksPositions) {
+      return variables.all();
+    }
+    Map<String, String> all = new HashMap<>(variables.all());
+    all.put(QueryContext.CHECK_POSITIONS, "off");
+    return all;
   }
 
   private void planFor(LedgerState state) {
@@ -285,9 +302,9 @@ public final class SessionQuery {
     session.transaction().requireUnshifted(copy, plan);
   }
 
-  /** Says that the rows of its last run have gone into this table. */
-  public void noteCopiedTo(Table table) {
-    session.transaction().noteCopy(table, plan, wholeFrom, readAt);
+  /** Says that the rows of its last run, which were so many, have gone into this table. */
+  public void noteCopiedTo(Table table, long rows) {
+    session.transaction().noteCopy(table, plan, rows, wholeFrom, readAt);
   }
 
   /** Whether it reads a table to which the transaction has added rows. */

@@ -8,11 +8,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batches;
+import winnow.base.row.Field;
 import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.door.copy.ByteSource;
 import winnow.door.copy.CopyOptions;
 import winnow.door.copy.CopyReader;
@@ -21,6 +23,7 @@ import winnow.door.session.backend.Cancellation;
 import winnow.door.session.syntax.Script;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.PendingRows;
+import winnow.door.session.transaction.Transaction;
 
 /** The statements that add rows to a session's transaction. */
 public final class Writes {
@@ -34,6 +37,9 @@ public final class Writes {
 
   static Target target(Session session, Statement.Insert insert) {
     Target target = session.target("INSERT", insert.table(), insert.columns());
+    if (insert.columns().isEmpty()) {
+      requireSamePlaces(session.transaction(), target);
+    }
     if (!insert.conflictTarget().isEmpty()) {
       Table table = target.table();
       Set<String> key =
@@ -44,6 +50,21 @@ public final class Writes {
       }
     }
     return target;
+  }
+
+  /**
+   * For a statement that names no columns. Its values would move up if another connection has
+   * dropped a column that the transaction has had, in a read or in an earlier write.
+   */
+  private static void requireSamePlaces(Transaction transaction, Target target) {
+    Table table = target.table();
+    for (int at = 0; at < target.position(target.width() - 1); at++) {
+      Field field = table.fields().get(at);
+      if (field.isDropped() && transaction.hasLostColumn(table.id(), at)) {
+        throw Conflicts.conflict(
+            "column \"%s\" of \"%s\" has been dropped".formatted(field.name(), table.name()));
+      }
+    }
   }
 
   static void checkWidth(Statement.Insert insert, Target target, int values) {
@@ -102,6 +123,9 @@ public final class Writes {
   public Result copy(Statement.CopyIn copy) {
     session.requireFeed(copy.table());
     Target target = session.target("COPY", copy.table(), copy.columns());
+    if (copy.columns().isEmpty()) {
+      requireSamePlaces(session.transaction(), target);
+    }
     if (copy.fromAdbc()) {
       refuseDecimals(target);
     }
@@ -190,7 +214,7 @@ public final class Writes {
           load(
               target.table(),
               new SelectedRows(selected, query.fields(), target, session.variables().zone()));
-      query.noteCopiedTo(target.table());
+      query.noteCopiedTo(target.table(), rows);
       return rows;
     }
   }

@@ -15,6 +15,9 @@ public record SinkRows(Table table, long end, Batches batches) implements AutoCl
   public interface Source {
     /** At most about so many, and none from {@code upTo} on, which must be covered. */
     SinkRows read(long table, long from, long upTo, long mostRows, boolean inOrder);
+
+    /** How many rows the table has below a watermark, with those that lost. */
+    long rawRowsBelow(long table, long watermark);
   }
 
   @Override

@@ -9,6 +9,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.SinkCommand;
+import winnow.cluster.ledger.SinkHistory;
 import winnow.cluster.ledger.StoredSink;
 import winnow.cluster.ledger.StoredSink.Progress;
 import winnow.door.sink.SinkOutlet.Impasse;
@@ -62,25 +63,35 @@ final class SinkRun {
     noted = sink.progress();
     String target = outlet.targetId();
     requireSame(target);
-    position = noted.targetId().isEmpty() ? first(found, state) : resumed(found);
+    position = noted.targetId().isEmpty() ? first(found, target, state) : resumed(found);
     note(position, noted.targetId());
     outlet.commit(mark(position));
     note(position, target);
   }
 
-  private long first(@Nullable Mark found, LedgerState state) throws IOException {
+  private long first(@Nullable Mark found, String target, LedgerState state) throws IOException {
     if (found == null && settings.resumes() && outlet.mayHaveForgotten()) {
       throw new Impasse(
           "its target has had rows, but has no position, which may have expired. Create it again"
               + " with the option start: earliest if none of them was this table's");
     }
+    if (found != null && found.cluster() == mark(0).cluster() && !found.isOfTableOf(mark(0))) {
+      return new InheritedTarget(ledger, source, settings, found).start(state, noted.position());
+    }
     if (found == null || !settings.resumes()) {
       return noted.position();
     }
-    if (!found.isOfTableOf(mark(0)) || found.seq() > state.watermark()) {
+    if (!found.isOfTableOf(mark(0))) {
       throw new Impasse(
           ("its target has the rows below %d of another table, or of this one before a restore."
                   + " Create it again with the option start, or under another name")
+              .formatted(found.seq()));
+    }
+    long known = SinkHistory.highestGiven(state.catalog(), settings.table(), target);
+    if (found.seq() > known && found.seq() != noted.position()) {
+      throw new Impasse(
+          ("its target has the rows below %d, but no sink of this cluster is known to have got so far."
+                  + " If the nodes were put back to copies, do as after a restore")
               .formatted(found.seq()));
     }
     return found.seq();

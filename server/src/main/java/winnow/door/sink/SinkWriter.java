@@ -112,8 +112,8 @@ final class SinkWriter {
       long before = run.position();
       if (before >= lastOfName) {
         throw new SinkOutlet.Impasse(
-            "its table is no longer named \"%s\". It has written all rows from before that. If the new table got its copied rows before that too, and all others since, its sink goes on with start %d"
-                .formatted(sink.settings().tableName(), lastOfName));
+            "its table is no longer named \"%s\". It has written all rows from before that. For a table that has taken the name, drop the sink and create it again"
+                .formatted(sink.settings().tableName()));
       }
       boolean isBehind = false;
       if (before < upTo) {

@@ -58,6 +58,13 @@ final class WinnerReader implements SinkRows.Source {
             : run(state, all + range(from, to)));
   }
 
+  @Override
+  public long rawRowsBelow(long id, long watermark) {
+    LedgerState state = node.ledger().state();
+    String name = Identifiers.quote(CatalogCommand.find(state, id).name());
+    return number(state, "SELECT count(*) FROM raw." + name + range(0, watermark));
+  }
+
   private long end(LedgerState state, Table table, long from, long mostRows) {
     long span = Math.min(state.watermark() - from, Math.max(mostRows, 4 * lastSpan));
     while (span > mostRows && count(state, table, from, from + span) > mostRows) {
@@ -91,8 +98,12 @@ final class WinnerReader implements SinkRows.Source {
   }
 
   private long count(LedgerState state, Table table, long from, long to) {
-    try (Batches count = run(state, select("count(*)", table) + range(from, to))) {
-      return ((LongColumn) Objects.requireNonNull(count.next()).column(0)).values()[0];
+    return number(state, select("count(*)", table) + range(from, to));
+  }
+
+  private long number(LedgerState state, String sql) {
+    try (Batches answer = run(state, sql)) {
+      return ((LongColumn) Objects.requireNonNull(answer.next()).column(0)).values()[0];
     }
   }
 

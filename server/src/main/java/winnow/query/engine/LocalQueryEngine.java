@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ import winnow.query.read.ReadService;
 import winnow.query.rewrite.KeptWinners;
 import winnow.query.rewrite.Plans;
 import winnow.query.rewrite.TableTail;
+import winnow.query.rewrite.TypedCalls;
 import winnow.query.schedule.Priority;
 import winnow.query.schedule.QueryTimes;
 import winnow.query.schedule.ReaderCores;
@@ -195,9 +197,18 @@ public final class LocalQueryEngine implements QueryEngine {
 
   @Override
   public boolean readsColumn(Catalog catalog, String sql, long table, int column) {
-    Schemas schemas = new Schemas(catalog, shared::systemFields, _ -> LEAST_PLANNED_ROWS);
-    return Plans.scans(Planner.plan(schemas, sql, List.of()).plan())
+    return Plans.scans(planOnce(catalog, sql))
         .anyMatch(scan -> scan.table().id() == table && scan.columns().contains(column));
+  }
+
+  @Override
+  public Multiset<TypedCalls.Call> typedCalls(Catalog catalog, String sql) {
+    return TypedCalls.of(planOnce(catalog, sql));
+  }
+
+  private Plan planOnce(Catalog catalog, String sql) {
+    Schemas schemas = new Schemas(catalog, shared::systemFields, _ -> LEAST_PLANNED_ROWS);
+    return Planner.plan(schemas, sql, List.of()).plan();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package winnow.query.engine;
 
+import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,7 @@ import winnow.query.coordination.QueryContext;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.rewrite.KeptWinners;
 import winnow.query.rewrite.TableTail;
+import winnow.query.rewrite.TypedCalls;
 import winnow.query.schedule.Priority;
 
 /**
@@ -114,6 +116,9 @@ public interface QueryEngine {
 
   /** Whether a query reads the values of the column at this position in a table. */
   boolean readsColumn(Catalog catalog, String sql, long table, int column);
+
+  /** The calls in a query that could give other values if its columns had wider types. */
+  Multiset<TypedCalls.Call> typedCalls(Catalog catalog, String sql);
 
   /**
    * The same query for a user who may not read all that its views do. Whether it fails tells of no

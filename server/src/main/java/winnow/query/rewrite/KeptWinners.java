@@ -17,9 +17,10 @@ import winnow.query.plan.SortKey;
  *
  * @param replays whether it gives one table's raw rows in their order. That keeps the winners only
  *     if the target has the rows before the query's {@link TableTail}.
+ * @param fromOneScan whether each of its rows is made of rows of a single scan
  */
-public record KeptWinners(Set<Long> tables, boolean replays) {
-  public static final KeptWinners NONE = new KeptWinners(Set.of(), false);
+public record KeptWinners(Set<Long> tables, boolean replays, boolean fromOneScan) {
+  public static final KeptWinners NONE = new KeptWinners(Set.of(), false, false);
 
   /** Stands for an output that is not simply one of the input's columns. */
   private static final int COMPUTED = Integer.MIN_VALUE;
@@ -31,7 +32,7 @@ public record KeptWinners(Set<Long> tables, boolean replays) {
     }
     boolean onlyKeys = keys.size() == plan.types().size();
     if (TableTail.of(plan) != null && replays(plan, keys, onlyKeys)) {
-      return new KeptWinners(Plans.tables(plan), true);
+      return new KeptWinners(Plans.tables(plan), true, true);
     }
     if (!onlyKeys && !isUnique(plan, keys)) {
       return NONE;
@@ -45,7 +46,21 @@ public record KeptWinners(Set<Long> tables, boolean replays) {
         Plans.tables(plan).stream()
             .filter(table -> !withOthers.contains(table))
             .collect(Collectors.toUnmodifiableSet()),
-        false);
+        false,
+        isFromOneScan(plan));
+  }
+
+  /** Whether it keeps this table's winners, and gives no row that is not made of them. */
+  public boolean hasOnlyRowsOf(long table) {
+    return fromOneScan && tables.contains(table);
+  }
+
+  private static boolean isFromOneScan(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan _ -> true;
+      case Plan.Expand _ -> false;
+      default -> plan.children().size() == 1 && isFromOneScan(plan.children().getFirst());
+    };
   }
 
   /** Whether it gives raw rows under their own key, and each key's winner first. */

@@ -1,5 +1,7 @@
 package winnow.door.session;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -56,6 +58,7 @@ import winnow.query.engine.QueryEngine;
 import winnow.query.exec.Workspace;
 import winnow.query.exec.memory.Reservation;
 import winnow.query.rewrite.KeptWinners;
+import winnow.query.rewrite.TypedCalls;
 import winnow.query.schedule.Priority;
 import winnow.rows.ingest.Ingest;
 import winnow.rows.ingest.LargeWrite;
@@ -79,7 +82,7 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
 
     @Override
     public KeptWinners keptWinners() {
-      return new KeptWinners(tables, false);
+      return new KeptWinners(tables, false, false);
     }
 
     @Override
@@ -289,6 +292,11 @@ public final class LoneNode implements Ledger, Ingest, QueryEngine, AutoCloseabl
   @Override
   public boolean readsColumn(Catalog catalog, String sql, long table, int column) {
     return false;
+  }
+
+  @Override
+  public Multiset<TypedCalls.Call> typedCalls(Catalog catalog, String sql) {
+    return ImmutableMultiset.of();
   }
 
   @Override

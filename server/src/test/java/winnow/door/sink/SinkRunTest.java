@@ -132,10 +132,18 @@ class SinkRunTest {
           this,
           sink(),
           new Transactions(),
-          (table, from, _, rows, _) -> {
-            Batch batch = Batch.of(LongColumn.of(LongStream.range(from, from + rows).toArray()));
-            return new SinkRows(
-                CatalogCommand.find(state, table), from + rows, Batches.of(List.of(batch)));
+          new SinkRows.Source() {
+            @Override
+            public SinkRows read(long table, long from, long upTo, long rows, boolean inOrder) {
+              Batch batch = Batch.of(LongColumn.of(LongStream.range(from, from + rows).toArray()));
+              return new SinkRows(
+                  CatalogCommand.find(state, table), from + rows, Batches.of(List.of(batch)));
+            }
+
+            @Override
+            public long rawRowsBelow(long table, long watermark) {
+              return watermark;
+            }
           },
           writer);
     }

@@ -19,31 +19,36 @@ import winnow.cluster.ledger.catalog.Relations;
  * @param read by table id, the lowest watermark at which the transaction has read it
  * @param copied those among them that a storing statement has followed
  * @param added the tables that its queries have filled, for later transactions to check
+ * @param forSinks the rows of those queries that a sink's target may have
  */
-record CopiedTables(TreePMap<Long, Long> read, TreePMap<Long, Long> copied, NewSources added) {
+record CopiedTables(
+    TreePMap<Long, Long> read,
+    TreePMap<Long, Long> copied,
+    NewSources added,
+    CopiesForSinks forSinks) {
   static final CopiedTables NONE =
-      new CopiedTables(TreePMap.empty(), TreePMap.empty(), NewSources.NONE);
+      new CopiedTables(TreePMap.empty(), TreePMap.empty(), NewSources.NONE, CopiesForSinks.NONE);
 
   CopiedTables afterRead(Set<Long> tables, long watermark) {
     TreePMap<Long, Long> all = read;
     for (long table : tables) {
       all = all.plus(table, Math.min(watermark, all.getOrDefault(table, watermark)));
     }
-    return new CopiedTables(all, copied, added);
+    return new CopiedTables(all, copied, added, forSinks);
   }
 
-  CopiedTables with(NewSources changed) {
-    return new CopiedTables(read, copied, changed);
+  CopiedTables with(NewSources sources, CopiesForSinks copies) {
+    return new CopiedTables(read, copied, sources, copies);
   }
 
   /** Also if it stored no row: the copy of an empty table lacks later rows all the same. */
   CopiedTables afterStoring() {
-    return read == copied ? this : new CopiedTables(read, read, added);
+    return read == copied ? this : new CopiedTables(read, read, added, forSinks);
   }
 
   /** Without what was stored since an earlier state. What the client has seen, it still knows. */
   CopiedTables rolledBackTo(CopiedTables earlier) {
-    return new CopiedTables(read, earlier.copied, earlier.added);
+    return new CopiedTables(read, earlier.copied, earlier.added, earlier.forSinks);
   }
 
   /** The ids of all that these steps rename, and of the tables that they drop. */

@@ -12,7 +12,6 @@ import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Restoration;
-import winnow.cluster.ledger.StoredSink;
 import winnow.cluster.ledger.TableCopy;
 import winnow.cluster.ledger.TableSources.Link;
 import winnow.cluster.ledger.catalog.Catalog;
@@ -168,32 +167,6 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
     return (copy > link.source()
             || before.catalog().objects().past().names().hasMeant(copied.source().name(), copy))
         && (copied.hasKeyColumns() || (!link.isInDoubt() && copied.hasShape()));
-  }
-
-  /**
-   * Refuses rows from a table that has passed its name on, while a sink goes by that swap. They
-   * would lie among the fed rows, and reach its target a second time.
-   */
-  static void checkSinks(LedgerState state, Catalog after, Collection<Link> added) {
-    for (Link link : added) {
-      Table copy = after.table(link.copy());
-      if (copy == null
-          || !state.catalog().objects().past().names().hasMeant(copy.name(), link.source())) {
-        continue;
-      }
-      for (StoredSink sink : state.sinks().values()) {
-        StoredSink.Settings its = sink.settings();
-        if (its.table() == link.source()
-            ? its.tableName().equals(copy.name()) && sink.lastOfName(state) != Long.MAX_VALUE
-            : its.table() == copy.id() && !its.resumes()) {
-          throw new WinnowException(
-              SqlState.WRONG_STATE,
-              "rows that are copied into \"%s\" after its swap would reach the target of sink \"%s\" twice"
-                  .formatted(copy.name(), sink.name()),
-              "Stop the feeds, let the sink write all rows, and drop it. Then copy, and create it with start latest.");
-        }
-      }
-    }
   }
 
   private boolean takesName(Table source, Table copy) {

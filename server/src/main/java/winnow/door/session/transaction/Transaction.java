@@ -113,10 +113,30 @@ public final class Transaction {
     }
   }
 
-  /** Notes that the rows of a query, which read at this watermark, have gone into a table. */
-  public void noteCopy(Table copy, QueryEngine.Prepared query, long wholeFrom, long readAt) {
-    Catalog catalog = node.ledger().state().catalog();
-    copied = copied.with(copied.added().afterCopy(copy, query, wholeFrom, readAt, catalog));
+  /** Notes that so many rows of a query, which read at this watermark, have gone into a table. */
+  public void noteCopy(
+      Table copy, QueryEngine.Prepared query, long count, long wholeFrom, long readAt) {
+    LedgerState state = node.ledger().state();
+    copied =
+        copied.with(
+            copied.added().afterCopy(copy, query, wholeFrom, readAt, state.catalog()),
+            copied.forSinks().after(copy, query, count, readAt, state));
+  }
+
+  /** Whether another connection has dropped a column that its reads or its earlier rows have. */
+  public boolean hasLostColumn(long table, int position) {
+    Table real = node.ledger().state().catalog().table(table);
+    if (real == null || position >= real.fields().size() || isInUse(real, position)) {
+      return false;
+    }
+    return (isPinned() && real.fields().get(position).outlasts(Math.max(0, watermark - 1)))
+        || (rows != null
+            && rows.writtenTables().stream()
+                .anyMatch(earlier -> earlier.id() == table && isInUse(earlier, position)));
+  }
+
+  private static boolean isInUse(Table table, int position) {
+    return position < table.fields().size() && !table.fields().get(position).isDropped();
   }
 
   public void noteStored() {
@@ -550,11 +570,7 @@ public final class Transaction {
     try {
       pipelined.awaitTurn();
       if (!copied.added().links().isEmpty() && session.variables().checksCopies()) {
-        LedgerState real = node.ledger().state();
-        Swaps.checkRefills(real, copied.added().links().values());
-        if (!real.sinks().isEmpty()) {
-          Swaps.checkSinks(real, changes.over(real).catalog(), copied.added().links().values());
-        }
+        Swaps.checkRefills(node.ledger().state(), copied.added().links().values());
       }
       if (changes.size() > 0) {
         changes.relyOn(premisesOfRows());
@@ -589,7 +605,8 @@ public final class Transaction {
   private void storeBy(RowCommit writer) {
     try {
       Commit commit = new Commit(node, changes, rows, writer, session.variables().atomic());
-      readAtLeast(commit.run(status != TransactionStatus.IDLE));
+      LongSupplier run = () -> commit.run(status != TransactionStatus.IDLE);
+      readAtLeast(copied.forSinks().around(node, changes, session.variables().checksCopies(), run));
     } catch (WinnowException failure) {
       if (failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
         node.backends().locks().noteUnanswered(session.id(), writer.unanswered());

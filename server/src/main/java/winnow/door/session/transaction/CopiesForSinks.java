@@ -1,0 +1,138 @@
+package winnow.door.session.transaction;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import winnow.base.row.SqlState;
+import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.CatalogCommand;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.SinkHistory;
+import winnow.cluster.ledger.SinkHistory.Copy;
+import winnow.cluster.ledger.catalog.Catalog;
+import winnow.query.engine.QueryEngine;
+
+/**
+ * The rows that a transaction copies from tables that have had a sink. The {@link SinkHistory}
+ * keeps them apart from fed ones, since that sink's target has them already.
+ *
+ * @param copies whose ends are not known yet
+ */
+record CopiesForSinks(PMap<CopiesForSinks.Pair, Copy> copies) {
+  static final CopiesForSinks NONE = new CopiesForSinks(HashTreePMap.empty());
+
+  /** Of one pair of tables. A table that is filled for ever must not grow the ledger for ever. */
+  private static final int MOST_COPIES = 1_000;
+
+  record Pair(long table, long source) {}
+
+  /** After so many rows of a query, which read at this watermark, have gone into a table. */
+  CopiesForSinks after(
+      Table target, QueryEngine.Prepared query, long rows, long watermark, LedgerState state) {
+    PMap<Pair, Copy> all = copies;
+    for (long read : rows == 0 ? List.<Long>of() : query.tables()) {
+      for (long origin : SinkHistory.originsOf(state.catalog(), read)) {
+        Pair pair = new Pair(target.id(), origin);
+        Copy before = all.getOrDefault(pair, new Copy(0, 0, 0));
+        if (origin == read && query.keptWinners().hasOnlyRowsOf(read) && isKnown(before)) {
+          long end = Math.max(before.sourceEndSeq(), SinkHistory.endOfRows(state, read, watermark));
+          all = all.plus(pair, new Copy(before.rows() + rows, 0, end));
+        } else {
+          all = all.plus(pair, Copy.UNKNOWN);
+        }
+      }
+    }
+    return new CopiesForSinks(
+        all.minusAll(all.keySet().stream().filter(pair -> pair.table == pair.source).toList()));
+  }
+
+  /**
+   * Runs the commit, which returns where its rows end. Each copy is in the ledger as unknown while
+   * that lasts. It looks for sinks only after that, and a sink looks for copies after it has noted
+   * itself, so one of the two sees the other.
+   *
+   * @param checked whether to refuse rows that would reach a target twice
+   */
+  long around(WriteServices node, Changes changes, boolean checked, LongSupplier commit) {
+    if (copies.isEmpty()) {
+      return commit.getAsLong();
+    }
+    Ledger ledger = node.ledger();
+    Catalog seen = changes.over(ledger.state()).catalog();
+    long number = node.host().random().nextLong() | 1;
+    List<CatalogCommand> begun = new ArrayList<>();
+    List<CatalogCommand> undone = new ArrayList<>();
+    List<Pair> counted = new ArrayList<>();
+    for (Map.Entry<Pair, Copy> copy : copies.entrySet()) {
+      Pair pair = copy.getKey();
+      Catalog real = ledger.state().catalog();
+      if (seen.table(pair.table) == null
+          || SinkHistory.staysUnknown(real, pair.table, pair.source)) {
+        continue;
+      }
+      boolean counts =
+          isKnown(copy.getValue())
+              && SinkHistory.copies(real, pair.table, pair.source).size() < MOST_COPIES;
+      begun.add(Copy.UNKNOWN.storing(pair.table, pair.source, counts ? number : Copy.FOR_GOOD));
+      if (counts) {
+        counted.add(pair);
+        undone.add(Copy.removal(pair.table, pair.source, number));
+      }
+    }
+    long endSeq;
+    try {
+      WinnowException.await(propose(ledger, begun));
+      if (checked) {
+        copies.keySet().forEach(pair -> requireNoSink(ledger.state().catalog(), seen, pair));
+      }
+      endSeq = commit.getAsLong();
+    } catch (WinnowException failure) {
+      if (!failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
+        tryTo(ledger, undone);
+      }
+      throw failure;
+    }
+    tryTo(ledger, counted.stream().map(pair -> ended(pair, endSeq, number)).toList());
+    return endSeq;
+  }
+
+  private CatalogCommand ended(Pair pair, long endSeq, long number) {
+    Copy copy = copies.getOrDefault(pair, Copy.UNKNOWN);
+    return new Copy(copy.rows(), endSeq, copy.sourceEndSeq())
+        .storing(pair.table, pair.source, number);
+  }
+
+  private static void requireNoSink(Catalog real, Catalog seen, Pair pair) {
+    Table table = seen.table(pair.table);
+    if (table != null
+        && (SinkHistory.hasGoneOnAfter(real, pair.table, pair.source)
+            || (SinkHistory.hasGoneOn(real, pair.table)
+                && real.objects().past().names().hasMeant(table.name(), pair.source)))) {
+      throw new WinnowException(
+          SqlState.WRONG_STATE,
+          "these rows would reach the target of a sink of \"%s\" twice, since it has them from the table that they are copied from"
+              .formatted(table.name()),
+          "Stop the feeds, let the sink write all rows, and drop it. Then copy with SET winnow.check_copies = off, and create it with start latest.");
+    }
+  }
+
+  private static boolean isKnown(Copy copy) {
+    return !copy.equals(Copy.UNKNOWN);
+  }
+
+  /** If it fails, the copies stay unknown, which only stops a sink that would rely on them. */
+  private static void tryTo(Ledger ledger, List<CatalogCommand> commands) {
+    propose(ledger, commands).exceptionally(_ -> null).join();
+  }
+
+  private static CompletableFuture<Void> propose(Ledger ledger, List<CatalogCommand> commands) {
+    return CompletableFuture.allOf(
+        commands.stream().map(ledger::propose).toArray(CompletableFuture[]::new));
+  }
+}
