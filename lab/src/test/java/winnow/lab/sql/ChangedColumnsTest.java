@@ -254,6 +254,20 @@ class ChangedColumnsTest {
         .containsExactly("4.00", "5.00");
   }
 
+  @Test
+  void norDoTheyBeforeTheClustersFirstRow(@TempDir Path dir) throws Exception {
+    try (EmbeddedNode empty = EmbeddedNode.start(dir);
+        Connection block = empty.connect(0);
+        Connection admin = empty.connect(0)) {
+      execute(admin, "CREATE TABLE t (id int PRIMARY KEY, fee int, amount int)");
+      execute(block, "BEGIN; TABLE t");
+      execute(admin, "ALTER TABLE t DROP fee, ADD tax int");
+
+      assertThatThrownBy(() -> execute(block, "INSERT INTO t VALUES (1, 2, 300)"))
+          .hasMessageContaining("has been dropped");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -129,7 +130,9 @@ public final class Transaction {
     if (real == null || position >= real.fields().size() || isInUse(real, position)) {
       return false;
     }
-    return (isPinned() && real.fields().get(position).outlasts(Math.max(0, watermark - 1)))
+    // The column that a widening adds has no name, and was never in use.
+    Field dropped = real.fields().get(position);
+    return (isPinned() && !dropped.name().isEmpty() && dropped.outlasts(watermark - 1))
         || (rows != null
             && rows.writtenTables().stream()
                 .anyMatch(earlier -> earlier.id() == table && isInUse(earlier, position)));
