@@ -23,7 +23,6 @@ import winnow.cluster.overlay.Routes;
 import winnow.cluster.raft.log.RaftFolder;
 import winnow.door.session.Session;
 import winnow.door.session.role.Login;
-import winnow.node.rehearsal.CipherDrill;
 import winnow.node.rehearsal.Drill;
 import winnow.node.rehearsal.ScratchDisk;
 import winnow.query.exec.Execution;
@@ -202,12 +201,8 @@ public final class Rehearsal {
         Session session = cluster.start().open(LOGIN, Map.of(), _ -> {})) {
       var _ = ended.thenRun(session::cancel);
       Drill drill = new Drill(session);
-      CipherDrill ciphers = new CipherDrill();
       while (!ended.isDone()) {
         drill.step();
-        if (OPTIMISES) {
-          ciphers.step();
-        }
         if (drill.keys() >= MAX_KEYS || processorTime().compareTo(until) >= 0) {
           ended.complete("its budget was spent");
         }
