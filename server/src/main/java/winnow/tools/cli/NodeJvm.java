@@ -45,6 +45,18 @@ public final class NodeJvm {
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=CompileThresholdScaling,winnow.rows.segment.WideUnpacking::*,0.05");
 
+  /**
+   * Most work is in loops over a batch, which are called seldom and run long. Left alone, such a
+   * method can skip the quick compiler, and is then interpreted at the very end of the optimising
+   * one's queue. The JVM would also raise these thresholds when the quick compiler is behind, just
+   * when the interpreter costs most. journal/cold-nodes-on-one-core.md has the trials.
+   */
+  private static final List<String> LOOPS_EARLY =
+      List.of(
+          "-XX:Tier3MinInvocationThreshold=1",
+          "-XX:Tier3BackEdgeThreshold=5000",
+          "-XX:Tier3LoadFeedback=1000");
+
   private NodeJvm() {}
 
   /**
@@ -101,6 +113,7 @@ public final class NodeJvm {
               "-XX:InlineSmallCode=1000",
               "-XX:TrimNativeHeapInterval=5000"));
       words.addAll(HOTTEST_FIRST);
+      words.addAll(LOOPS_EARLY);
     }
     words.addAll(
         List.of(
