@@ -16,9 +16,9 @@ import winnow.rows.store.Append;
 import winnow.rows.store.LogBlock;
 
 /**
- * Carries one extent's blocks to all its holders. Full appends wait for nothing. Only a few small
- * ones are under way at once, and later blocks gather meanwhile, so slow holders get fewer
- * messages.
+ * Carries one extent's blocks to all its holders. Full appends wait only for the {@link SlowStart}.
+ * Only a few small ones are under way at once, and later blocks gather meanwhile, so slow holders
+ * get fewer messages.
  */
 final class Replication {
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
@@ -45,6 +45,7 @@ final class Replication {
 
   private static final class Sent {
     final Append append;
+    final long bytes;
     final int endRow;
     final long sentMillis;
     final boolean small;
@@ -53,10 +54,11 @@ final class Replication {
     long lastStoredMillis;
     int copies;
 
-    Sent(Append append, int endRow, long sentMillis, boolean small) {
+    Sent(Append append, long bytes, int endRow, long sentMillis, boolean small) {
       this.small = small;
       this.sentMillis = sentMillis;
       this.append = append;
+      this.bytes = bytes;
       this.endRow = endRow;
     }
   }
@@ -85,9 +87,15 @@ final class Replication {
   private final long table;
   private final boolean marker;
   private final Bookmark opening;
-  private List<byte[]> unsent = new ArrayList<>();
+  private final Deque<byte[]> unsent = new ArrayDeque<>();
   private long unsentBytes;
+
+  /** What has been added since nothing was unsent. Its parts go the way that suits the whole. */
+  private long burstBytes;
+
+  private long pendingBytes;
   private int placedRows;
+  private int sentRows;
   private int smallPending;
   private boolean stopped;
   private boolean counted;
@@ -117,6 +125,7 @@ final class Replication {
     LogBlock block = new LogBlock(encoded, 0);
     block.place(opening.index(), placedRows);
     placedRows += block.rows();
+    burstBytes = (unsent.isEmpty() ? 0 : burstBytes) + encoded.length;
     unsent.add(encoded);
     unsentBytes += encoded.length;
     if (unsentBytes >= APPEND_BYTES) {
@@ -126,18 +135,37 @@ final class Replication {
 
   /** Sends the blocks that were added, now or when an earlier append is stored. */
   void flush() {
-    boolean small = unsentBytes < APPEND_BYTES;
-    if (unsent.isEmpty() || (small && smallPending == SMALL_APPENDS_AT_ONCE)) {
-      return;
+    while (!unsent.isEmpty()) {
+      boolean small = unsentBytes < APPEND_BYTES;
+      long room = context.slowStart().mostBytes() - pendingBytes;
+      if (room <= 0 || (small && smallPending == SMALL_APPENDS_AT_ONCE)) {
+        return;
+      }
+      send(takeAppend(Math.min(room, APPEND_BYTES), small));
     }
-    smallPending += small ? 1 : 0;
-    Sent sent = new Sent(new Append(table, opening, unsent, marker), placedRows, now(), small);
+  }
+
+  /** Takes the first unsent blocks, until they have this many bytes. */
+  private Sent takeAppend(long wantedBytes, boolean small) {
+    List<byte[]> blocks = new ArrayList<>();
+    long bytes = 0;
+    while (bytes < wantedBytes && !unsent.isEmpty()) {
+      byte[] block = unsent.removeFirst();
+      blocks.add(block);
+      bytes += block.length;
+      sentRows += new LogBlock(block, 0).rows();
+    }
+    unsentBytes -= bytes;
+    return new Sent(new Append(table, opening, blocks, marker), bytes, sentRows, now(), small);
+  }
+
+  private void send(Sent sent) {
+    smallPending += sent.small ? 1 : 0;
     pending.add(sent);
+    pendingBytes += sent.bytes;
     countSelf();
     var answers =
-        context.host().network().callAll(holders, sent.append, unsentBytes, timeoutMillis());
-    unsent = new ArrayList<>();
-    unsentBytes = 0;
+        context.host().network().callAll(holders, sent.append, burstBytes, timeoutMillis());
     AtomicInteger awaited = new AtomicInteger(links.size());
     for (int i = 0; i < links.size(); i++) {
       await(links.get(i), sent, answers.get(i), awaited);
@@ -322,6 +350,8 @@ final class Replication {
     while (!pending.isEmpty() && pending.getFirst().endRow <= everywhere) {
       Sent stored = pending.removeFirst();
       smallPending -= stored.small ? 1 : 0;
+      pendingBytes -= stored.bytes;
+      context.slowStart().stored(stored.bytes);
       context.holders().noteLag(millis - stored.firstStoredMillis);
       context.waits().durable().record(now() - stored.sentMillis, MILLISECONDS);
     }

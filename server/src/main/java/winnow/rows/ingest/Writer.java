@@ -74,6 +74,7 @@ public final class Writer implements Ingest {
                 limits,
                 new Deadlines(host, ledger, limits.timeoutMillis()),
                 admission,
+                new SlowStart(host),
                 admitted,
                 new AtomicWrites(reports, admitted),
                 new HolderChoice(host, ledger, limits.slowMillis()),

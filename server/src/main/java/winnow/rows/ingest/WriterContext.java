@@ -15,6 +15,7 @@ record WriterContext(
     Limits limits,
     Deadlines deadlines,
     Admission admission,
+    SlowStart slowStart,
     AdmittedWrites admitted,
     AtomicWrites atomicWrites,
     HolderChoice holders,
