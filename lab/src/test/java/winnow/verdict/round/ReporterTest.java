@@ -78,6 +78,7 @@ class ReporterTest {
       extents.put(writer.id(), world.consensus().commit(open));
     }
     world.runFor(100);
+    coverEachRound(world);
     Seating seating = Seating.of(world.consensus().state().cluster());
     for (int row = 0; row < cuts; row++) {
       cutOff.add(seating.relayOf(seating.row(row).getLast()));
@@ -87,17 +88,21 @@ class ReporterTest {
     world.runFor(5000);
     assertThat(world.consensus().state().order().numbered()).isEqualTo(5L * nodes);
 
-    // Rows get no credit while earlier rounds lack verdicts.
-    for (Round round : world.consensus().state().order().uncovered()) {
-      var noLosers = new OrderCommand.Coverage(round.number(), new RoaringBitmap());
-      world.consensus().commit(new OrderCommand.Advance(List.of(noLosers), List.of()));
-    }
     int relay = cutOff.iterator().next();
     reports.get(relay).submit(new Report.Durable(extents.get(relay), new int[] {6}));
     world.runFor(200);
     assertThat(world.consensus().state().order().numbered())
         .as("a relay's unanswered questions to the leader hold up no report")
         .isEqualTo(5L * nodes + 1);
+  }
+
+  /** There are no shards here, and rows get no numbers while earlier rounds lack verdicts. */
+  private static void coverEachRound(World world) {
+    world.after(50, () -> coverEachRound(world));
+    for (Round round : world.consensus().state().order().uncovered()) {
+      var noLosers = new OrderCommand.Coverage(round.number(), new RoaringBitmap());
+      world.consensus().commit(new OrderCommand.Advance(List.of(noLosers), List.of()));
+    }
   }
 
   /**
