@@ -2,160 +2,39 @@ package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import winnow.base.row.Batch;
-import winnow.base.row.Type;
-import winnow.cluster.ledger.LedgerState;
-import winnow.query.exec.Typing;
-import winnow.query.exec.vector.Vectors;
-import winnow.query.plan.Expr;
-import winnow.query.plan.Plan;
-import winnow.query.projection.GroupKeepers;
-import winnow.query.projection.GroupServer;
-import winnow.query.projection.KeptAggregate;
-import winnow.query.projection.KeptLayout;
-import winnow.query.projection.Projections;
 
 /** The slices of a projection get their new groups from its standbys, in a large cluster. */
 class SplitStepsTest {
-  private static final int NODES = 36;
   private static final int SLICES = 4;
-  private static final int GROUPS = 500;
-  private static final int READ_GAP_MILLIS = 50;
-  private static final int PATIENCE_MILLIS = 15_000;
-
-  private record Answer(LedgerState state, CompletableFuture<List<Batch>> groups) {}
 
   /** A round has several stretches. */
-  private final ScaleRun run =
-      new ScaleRun(
-          1,
-          NODES,
-          Map.of("sim.memoryBytes", String.valueOf(64 << 20), "projection.runRows", "65536"));
-
-  private final Projections.Entry projection = projection();
-  private final List<List<Integer>> keepers =
-      GroupKeepers.of(run.state().cluster(), projection).toList();
-
-  SplitStepsTest() {
-    Map<Long, List<Projections.Entry>> all = Map.of(run.table().id(), List.of(projection));
-    for (SimNode node : run.world.nodes()) {
-      Services on = run.servicesOf(node);
-      ((CompositeMeterRegistry) node.host().meters()).add(new SimpleMeterRegistry());
-      GroupServer.start(
-          node.host(), node.ledger(), on.reads(), on.workspace(), () -> all, Stream::empty);
-    }
-    run.warmUp();
-    readFor(1000);
-  }
-
-  private Projections.Entry projection() {
-    Expr key =
-        Typing.call("%", List.of(new Expr.Ref(1, Type.INT8), Expr.Literal.of(GROUPS, Type.INT8)));
-    KeptAggregate counts =
-        new KeptAggregate(
-            run.table().id(),
-            Plan.Mode.WINNERS,
-            List.of(),
-            List.of(key),
-            List.of(Typing.aggregate("count")));
-    return new Projections.Entry(1, new KeptLayout(1, counts, "UTC"), SLICES);
-  }
+  private final KeptCounts kept = new KeptCounts(500, SLICES, 65_536);
 
   @Test
   void noSliceAsksTheHoldersItselfEvenIfSplittersAreLostOrStandStill() {
-    double ownReads = steps("shared", "long", "gap");
-    List<Answer> answers = readFor(1500);
-    List<SimNode> harmed = List.of(node(keepers.get(0).get(1)), node(keepers.get(2).get(2)));
-    run.keepOff(harmed);
+    double ownReads = kept.steps("shared", "long", "gap");
+    List<KeptCounts.Answer> answers = kept.readFor(1500);
+    List<SimNode> harmed =
+        List.of(kept.node(kept.keepers.get(0).get(1)), kept.node(kept.keepers.get(2).get(2)));
+    kept.run.keepOff(harmed);
     harmed.getFirst().kill();
-    harmed.getLast().pause(10 * PATIENCE_MILLIS);
-    answers.addAll(readFor(4000));
-    assertThat(steps("shared", "long", "gap")).isEqualTo(ownReads);
-    assertThat(steps("split")).isGreaterThan(10 * SLICES);
-    check(answers);
+    harmed.getLast().pause(150_000);
+    answers.addAll(kept.readFor(4000));
+    assertThat(kept.steps("shared", "long", "gap")).isEqualTo(ownReads);
+    assertThat(kept.steps("split")).isGreaterThan(10 * SLICES);
+    kept.check(answers);
   }
 
   @Test
   void aKeeperThatFellFarBehindComesBackToThem() {
-    node(keepers.get(1).getFirst()).pause(7000);
-    run.world.runFor(15_000);
-    List<Answer> answers = readFor(2000);
-    double ownReads = steps("shared", "long", "gap");
-    answers.addAll(readFor(1000));
-    assertThat(steps("shared", "long", "gap")).isEqualTo(ownReads);
-    check(answers);
-  }
-
-  private SimNode node(int id) {
-    return run.world.nodes().stream().filter(node -> node.id() == id).findFirst().orElseThrow();
-  }
-
-  private SimNode reader() {
-    return node(keepers.getFirst().getFirst());
-  }
-
-  private List<Answer> readFor(int millis) {
-    List<Answer> answers = new ArrayList<>();
-    for (int at = 0; at < millis; at += READ_GAP_MILLIS) {
-      LedgerState state = reader().ledger().state();
-      answers.add(new Answer(state, KeeperReader.readAll(reader().host(), state, projection)));
-      run.world.runFor(READ_GAP_MILLIS);
-    }
-    return answers;
-  }
-
-  /** Those of the first keepers. */
-  private double steps(String... kinds) {
-    return keepers.stream()
-        .map(slice -> node(slice.getFirst()).host().meters())
-        .flatMap(
-            meters ->
-                Stream.of(kinds)
-                    .map(kind -> meters.counter("winnow.query.groups.steps", "kind", kind)))
-        .mapToDouble(Counter::count)
-        .sum();
-  }
-
-  /** Compares each with the rows that are numbered below its watermark. */
-  private void check(List<Answer> answers) {
-    LedgerState last = answers.getLast().state;
-    Plan.Scan scan =
-        new Plan.Scan(run.table(), Plan.Mode.WINNERS, List.of(Plan.Scan.SEQ, 0), Expr.Literal.TRUE);
-    CompletableFuture<List<Batch>> rows =
-        run.servicesOf(reader()).reads().readAll(last, last.watermark(), scan);
-    run.world.runUntil(
-        () -> rows.isDone() && answers.stream().allMatch(answer -> answer.groups.isDone()),
-        PATIENCE_MILLIS);
-    for (Answer answer : answers) {
-      Map<Long, Long> expected = new TreeMap<>();
-      for (Batch batch : rows.resultNow()) {
-        long[] seqs = Vectors.longs(batch.column(0));
-        long[] keys = Vectors.longs(batch.column(1));
-        for (int row = 0; row < batch.rows(); row++) {
-          if (seqs[row] < answer.state.watermark()) {
-            expected.merge(keys[row] % GROUPS, 1L, Long::sum);
-          }
-        }
-      }
-      Map<Long, Long> kept = new TreeMap<>();
-      for (Batch batch : answer.groups.resultNow()) {
-        long[] keys = Vectors.longs(batch.column(1));
-        long[] counts = Vectors.longs(batch.column(2));
-        for (int row = 0; row < batch.rows(); row++) {
-          assertThat(kept.put(keys[row], counts[row])).isNull();
-        }
-      }
-      assertThat(kept).isNotEmpty().isEqualTo(expected);
-    }
+    kept.node(kept.keepers.get(1).getFirst()).pause(7000);
+    kept.run.world.runFor(15_000);
+    List<KeptCounts.Answer> answers = kept.readFor(2000);
+    double ownReads = kept.steps("shared", "long", "gap");
+    answers.addAll(kept.readFor(1000));
+    assertThat(kept.steps("shared", "long", "gap")).isEqualTo(ownReads);
+    kept.check(answers);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +32,19 @@ class KeeperRetriesTest {
   private record Call(
       int keeper, GroupMessages.Open open, CompletableFuture<GroupMessages.Opened> answer) {}
 
-  private final World world = new World(1, Settings.DEFAULTS, (_, _) -> {});
+  private World world;
   private final List<Call> asked = new ArrayList<>();
   private final List<Long> closed = new ArrayList<>();
-  private final List<Integer> keepers;
-  private final int reader;
-  private final KeeperCalls calls;
+  private List<Integer> keepers;
+  private int reader;
+  private KeeperCalls calls;
 
   KeeperRetriesTest() {
+    start(Settings.DEFAULTS);
+  }
+
+  private void start(Settings settings) {
+    world = new World(1, settings, (_, _) -> {});
     List<SimNode> nodes = world.addNodes(5);
     keepers = GroupKeepers.of(world.consensus().state().cluster(), TABLE, 0, 1);
     SimNode other =
@@ -101,6 +107,31 @@ class KeeperRetriesTest {
     world.member(keepers.get(0)).kill();
     assertThat(finish(race)).matches(read -> read.isPlain);
     assertThat(asked.stream().map(call -> call.open.page().plan())).containsExactly(REPORT, STORED);
+  }
+
+  @Test
+  void inALargeClusterAKeeperWithAQueueIsRacedOnlyOnceItIsStuck() {
+    start(new Settings(Map.of("judge.directNodes", "2")));
+    Host first = world.member(keepers.get(0)).host();
+    List<Long> checks = new ArrayList<>();
+    long stuckMillis = world.nowMillis() + PATIENCE_MILLIS / 2;
+    serve(keepers.get(0), (_, _) -> {});
+    first
+        .network()
+        .serve(
+            GroupMessages.Check.class,
+            Runnable::run,
+            (_, check) -> {
+              checks.add(check.read());
+              return CompletableFuture.completedFuture(world.nowMillis() < stuckMillis);
+            });
+    answer(keepers.get(1));
+    KeeperRace race = race();
+    world.runFor(PATIENCE_MILLIS / 2);
+    assertThat(asked).hasSize(1);
+    assertThat(checks).hasSizeBetween(2, 8);
+
+    assertThat(finish(race)).matches(read -> read.keeper == keepers.get(1) && !read.isPlain);
   }
 
   private void answer(int keeper) {

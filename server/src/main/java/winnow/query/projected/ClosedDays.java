@@ -51,7 +51,7 @@ final class ClosedDays {
         || layout.subtracts()
         || !wanted.endsAtADay()
         || recent <= 0
-        || query.shared().keepers().areStepsSplit()) {
+        || query.shared().keepers().isLargeCluster()) {
       return 0;
     }
     long since = query.watermark() - SCANNED_RUNS * runRows;

@@ -147,6 +147,14 @@ public final class GroupMessages {
     }
   }
 
+  /** Asks a keeper that is late with a read whether it has that in hand, and is getting on. */
+  public record Check(long read) implements Request<Boolean> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
   /** Ends a read, however far it has come. */
   public record Close(long read) implements Message {
     @Override

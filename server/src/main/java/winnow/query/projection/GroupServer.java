@@ -96,6 +96,10 @@ public final class GroupServer {
     Network network = host.network();
     network.serve(GroupMessages.Open.class, loop, server::open);
     network.serve(GroupMessages.Fetch.class, loop, (_, fetch) -> server.reads.fetch(fetch));
+    network.serve(
+        GroupMessages.Check.class,
+        loop,
+        (_, check) -> CompletableFuture.completedFuture(server.reads.isInHand(check.read())));
     network.serve(GroupMessages.Copy.class, loop, (_, copy) -> server.give(copy));
     network.serve(GroupMessages.Split.class, loop, (_, split) -> server.split(split));
     BuildJobs jobs = new BuildJobs(server.keeper, projections);
@@ -197,7 +201,8 @@ public final class GroupServer {
     if (isThere || slice.error() != null) {
       steps.noteRead(slice, watermark);
       return pinAsItIs(slice, read);
-    } else if (!slice.isNear(watermark)) {
+    } else if (!slice.isNear(watermark) || (slice.awaitsOthers && slice.isFarBehind(watermark))) {
+      // A standby that stepped too would only take holders from the keeper whose runs it copies.
       throw new WinnowException(GroupMessages.BEING_MADE, "these groups are catching up");
     } else if (slice.startAt(state, watermark) != slice.startAt(state, state.watermark())
         || slice.isSlowerThanScan(watermark - slice.stack.end(), 0, state)) {

@@ -233,8 +233,8 @@ public final class KeeperCalls {
     return slowToScan.getIfPresent(projection.id()) != null;
   }
 
-  /** Whether the slices of a projection of winners share their reads, in {@link SplitStep}s. */
-  public boolean areStepsSplit() {
+  /** Whether messages travel by the overlay, and slices take {@link SplitStep}s. */
+  public boolean isLargeCluster() {
     return !routes.isDirect();
   }
 

@@ -15,9 +15,9 @@ import winnow.base.row.WinnowException;
 
 /**
  * Opens a read at the first of a slice's keepers that can. The next is asked as soon as one refuses
- * or fails, and also when one is late without being {@link RemoteRead#isBusy busy}. An error that
- * any keeper would meet ends the race. The reader's thread makes the first call, and the rest is
- * done on a light loop.
+ * or fails, and also when one is late without being {@link RemoteRead#isBusy busy} or having a
+ * {@link RemoteRead#mayBeQueued queue}. An error that any keeper would meet ends the race. The
+ * reader's thread makes the first call, and the rest is done on a light loop.
  */
 final class KeeperRace {
   /** While one keeper is late, those whose refusals can pass are asked again so many times. */
@@ -141,7 +141,7 @@ final class KeeperRace {
     lookAfter(KeeperCalls.LOOK_MILLIS);
     if (pending.isEmpty()
         || (!unasked.isEmpty()
-            && pending.stream().noneMatch(RemoteRead::isBusy)
+            && pending.stream().noneMatch(read -> read.isBusy() || read.mayBeQueued())
             && pending.stream().allMatch(read -> calls.mayRace(read.keeper)))) {
       askNext();
     }

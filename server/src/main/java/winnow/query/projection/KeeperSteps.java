@@ -177,7 +177,8 @@ final class KeeperSteps {
 
   private boolean maySplitStep(KeptSlice slice, LedgerState state) {
     return !routes.isDirect()
-        && SplitStep.suits(keeper, slice, state)
+        && SplitStep.suits(slice.projection)
+        && !slice.isFarBehind(state.watermark())
         && isSound(slice, state)
         && cuts.hasAllFrom(slice.nextStart());
   }

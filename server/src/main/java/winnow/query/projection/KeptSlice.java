@@ -53,6 +53,9 @@ final class KeptSlice {
   /** A reader also waits for this part of a long history, since its scan could read all of it. */
   private static final int AWAITED_PART = 128;
 
+  /** One that lacks the numbers of more runs than this has long work ahead. */
+  private static final int FAR_RUNS = 16;
+
   private static final int TELLING_ROWS = 8;
 
   /** So many new rows of {@code latest} are soon dealt with, whatever they amend. */
@@ -64,11 +67,15 @@ final class KeptSlice {
   /** While its merges fail, it takes no more runs than these. */
   private static final int MOST_UNMERGED_RUNS = 64;
 
-  /** Readers wait for a step for as long as their scans may take, within these times. */
+  /**
+   * Readers wait for a step for as long as their scans may take, within these times. For a large
+   * table the longer one is that of several scans, which few clusters could afford to all readers.
+   */
   private static final long LEAST_WAIT_MILLIS = 2000;
 
   static final long LONGEST_WAIT_MILLIS = 10_000;
 
+  private static final int SCANS_AWAITED = 20;
   private static final long ROWS_SCANNED_PER_MILLI = 10_000;
 
   private record Waiter(long watermark, long sinceMillis, CompletableFuture<Boolean> released) {}
@@ -217,6 +224,10 @@ final class KeptSlice {
     return isMade() && watermark - stack.end() <= Math.max(fewNumbers, stack.end() / AWAITED_PART);
   }
 
+  boolean isFarBehind(long watermark) {
+    return watermark - nextStart() > FAR_RUNS * keeper.runRows();
+  }
+
   /**
    * Whether computing the changes of {@code latest} over so many numbers takes longer than a scan.
    *
@@ -276,11 +287,20 @@ final class KeptSlice {
     if (longestWait == null || keeper.nowMillis() - longestWait.sinceMillis < LEAST_WAIT_MILLIS) {
       return false;
     }
-    long rowsOfNode =
-        state.extents().sumsOf(table()).rows() / GroupKeepers.machines(state.cluster());
-    long scansMillis = Math.max(1, waiters.size()) * rowsOfNode / ROWS_SCANNED_PER_MILLI;
+    long scanMillis = scanMillis(state);
     return keeper.nowMillis() - longestWait.sinceMillis
-        >= Math.min(LONGEST_WAIT_MILLIS, scansMillis);
+        >= Math.min(longestWaitMillis(scanMillis), Math.max(1, waiters.size()) * scanMillis);
+  }
+
+  private long scanMillis(LedgerState state) {
+    long rows = state.extents().sumsOf(table()).rows();
+    return rows / GroupKeepers.machines(state.cluster()) / ROWS_SCANNED_PER_MILLI;
+  }
+
+  /** It ends before the reader's call does. */
+  private static long longestWaitMillis(long scanMillis) {
+    return Math.clamp(
+        SCANS_AWAITED * scanMillis, LONGEST_WAIT_MILLIS, KeeperCalls.CALL_TIMEOUT_MILLIS * 3 / 4);
   }
 
   /** The watermarks that readers wait for, and that no shared step under way reaches. */
@@ -293,7 +313,10 @@ final class KeptSlice {
         .toArray();
   }
 
-  /** Lets go of the readers that it can answer, or that have waited since this time. */
+  /**
+   * Lets go of the readers that it can answer, or that have waited since this time. Those of a
+   * large table wait for longer.
+   */
   void release(long sinceMillis) {
     boolean isHopeless = error() != null || !isMade();
     if (longestWait != null && (isHopeless || longestWait.watermark <= stack.end())) {
@@ -301,11 +324,13 @@ final class KeptSlice {
     }
     LedgerState state = keeper.ledger().state();
     boolean startsRight = !waiters.isEmpty() && startsRight(state, state.watermark());
+    long longerMillis =
+        waiters.isEmpty() ? 0 : longestWaitMillis(scanMillis(state)) - LONGEST_WAIT_MILLIS;
     List<Waiter> done = new ArrayList<>();
     waiters.removeIf(
         waiter ->
             (isHopeless
-                    || waiter.sinceMillis <= sinceMillis
+                    || waiter.sinceMillis + longerMillis <= sinceMillis
                     || (startsRight && waiter.watermark <= stack.end()))
                 && done.add(waiter));
     done.forEach(waiter -> waiter.released.complete(true));

@@ -6,12 +6,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.LearntProjection;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.cluster.overlay.Routes;
 import winnow.query.exec.Execution;
 import winnow.query.exec.Typing;
 import winnow.query.plan.Bindings;
@@ -40,6 +42,10 @@ final class LongStep implements RunSorter.Threads {
   private static final int ROWS_PER_MANY_GROUPS = 8;
 
   private static final int LARGE_CLUSTER_RUNS_AT_ONCE = 12;
+
+  /** One read makes so many runs at most. */
+  private static final int MOST_CUTS = 64;
+
   private static final int SMALL_BYTES_PER_RUN_ROW = 4;
   private static final int RUNS_PER_LONG_PIECE = 32;
   private static final int TELLING_SAMPLES_PER_RUN = 128;
@@ -147,11 +153,30 @@ final class LongStep implements RunSorter.Threads {
           .thenCompose(
               plan -> startPieces((Plan.Scan) plan.input(), from, cuts[0], mostRows(), this::run));
     }
+    long[] ends = endsOfOneRead(from, cuts);
+    if (ends.length > 2) {
+      return CompletableFuture.completedFuture(
+          new CutRead(this, slice.layout.stored(), ends).start());
+    }
     List<CompletableFuture<GroupRun>> started = new ArrayList<>(List.of(run(from, cuts[0])));
     for (int at = 1; at < cuts.length && goesBeside(from, cuts, at); at++) {
       started.add(run(cuts[at - 1], cuts[at]));
     }
     return CompletableFuture.completedFuture(started);
+  }
+
+  /**
+   * Where holders are many, asking them costs more than the rows of a cut do. What {@code latest}
+   * shows differs from cut to cut, so each has a read of its own.
+   */
+  private long[] endsOfOneRead(long from, long[] cuts) {
+    if (slice.layout.subtracts() || new Routes(keeper.host(), keeper.ledger()).isDirect()) {
+      return new long[] {from};
+    }
+    long most = from + AWAITED_RUNS_PER_RUN * mostRows();
+    return LongStream.concat(
+            LongStream.of(from), LongStream.of(cuts).takeWhile(cut -> cut <= most).limit(MOST_CUTS))
+        .toArray();
   }
 
   /**
@@ -282,7 +307,12 @@ final class LongStep implements RunSorter.Threads {
   }
 
   RunSorter newSorter() {
-    return new RunSorter(keeper, slice, this);
+    return newSorterOf(1);
+  }
+
+  /** One of so many that are filled side by side. A few take all the memory that they may. */
+  RunSorter newSorterOf(int count) {
+    return new RunSorter(keeper, slice, this, Math.ceilDiv(count, AWAITED_RUNS_PER_RUN));
   }
 
   GroupRun.Span span(long from, long to) {
@@ -297,6 +327,33 @@ final class LongStep implements RunSorter.Threads {
             rows ->
                 KeeperWork.drain(reads.open(rows, Fragment.of(scan, bindings)), stop(), take)
                     .thenApply(_ -> countOf(rows)));
+  }
+
+  /** Likewise the keys and states of an aggregate that has the slice's keys first. */
+  CompletableFuture<?> readGroups(
+      KeptAggregate aggregate,
+      long from,
+      long to,
+      Function<List<Batch>, CompletableFuture<?>> take) {
+    LongAdder groups = new LongAdder();
+    Function<List<Batch>, CompletableFuture<?>> counted =
+        page -> {
+          page.forEach(states -> groups.add(states.rows()));
+          return take.apply(page);
+        };
+    return fragment(aggregate)
+        .thenCompose(
+            states ->
+                plan(from, to, states.scan())
+                    .thenCompose(
+                        rows ->
+                            KeeperWork.drain(reads.open(rows, states), stop(), counted)
+                                .thenRun(() -> learn(countOf(rows), groups.sum()))));
+  }
+
+  /** The run of a sorter that was given all groups between two watermarks. */
+  CompletableFuture<GroupRun> finish(RunSorter sorter, long from, long to) {
+    return sorter.finish(slice.name, span(from, to));
   }
 
   /** The run of a sorter that was given the groups of so many rows. */

@@ -53,13 +53,17 @@ final class RunSorter implements AutoCloseable {
   private long heldBytes;
   private long received;
 
-  RunSorter(Keeper keeper, KeptSlice slice, Threads threads) {
+  /**
+   * @param sharers how many sorters divide the memory of one
+   */
+  RunSorter(Keeper keeper, KeptSlice slice, Threads threads, int sharers) {
     this.slice = slice;
     this.threads = threads;
     folder = keeper.folder();
     scratch = keeper.workspace().scratch();
     memory = scratch.reserve();
-    mostHeldBytes = Math.min(keeper.runRows(), keeper.workspace().memoryBytes() / HELD_IN_POOL);
+    mostHeldBytes =
+        Math.min(keeper.runRows(), keeper.workspace().memoryBytes() / HELD_IN_POOL) / sharers;
     ways = Math.clamp(mostHeldBytes / HELD_BYTES_PER_WAY, LEAST_WAYS, Short.MAX_VALUE);
   }
 

@@ -24,6 +24,9 @@ final class ServedReads {
   /** A node that has only just been heard from is not gone, whatever the ledger says. */
   private static final long HEARD_MILLIS = 400;
 
+  /** A keeper that has answered no read for so long may be stuck, and not just have a queue. */
+  private static final long STUCK_MILLIS = 2000;
+
   private static final int REMEMBERED = 1024;
 
   private final Keeper keeper;
@@ -36,6 +39,7 @@ final class ServedReads {
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(REMEMBERED).build();
 
   private boolean isWatching;
+  private volatile long servedMillis = Long.MIN_VALUE / 2;
 
   ServedReads(Keeper keeper) {
     this.keeper = keeper;
@@ -66,6 +70,7 @@ final class ServedReads {
                   if (failure != null) {
                     read.opened.completeExceptionally(failure);
                   } else {
+                    servedMillis = keeper.nowMillis();
                     read.opened.complete(opened);
                   }
                 });
@@ -79,6 +84,11 @@ final class ServedReads {
     }
     watch();
     return read.answer(() -> read.fetch(fetch));
+  }
+
+  /** Whether it has this read, and has lately answered another. */
+  boolean isInHand(long id) {
+    return reads.containsKey(id) && keeper.nowMillis() - servedMillis < STUCK_MILLIS;
   }
 
   private static WinnowException closedRefusal() {

@@ -31,9 +31,6 @@ final class SplitStep implements AutoCloseable {
 
   private static final int MOST_STRETCHES = 128;
 
-  /** A slice that lacks the numbers of more runs than this takes long steps. */
-  private static final int MOST_RUNS_BEHIND = 16;
-
   /** The answers of one step take this part of the queries' memory at most. */
   private static final int PART_OF_POOL = 4;
 
@@ -70,12 +67,6 @@ final class SplitStep implements AutoCloseable {
   /** Whether a projection takes such steps, in a large cluster. */
   static boolean suits(Projections.Entry projection) {
     return projection.slices() > 1 && !projection.layout().subtracts();
-  }
-
-  /** Whether a slice of one does, since it is not far behind. */
-  static boolean suits(Keeper keeper, KeptSlice slice, LedgerState state) {
-    return suits(slice.projection)
-        && state.watermark() - slice.nextStart() <= MOST_RUNS_BEHIND * keeper.runRows();
   }
 
   /** How far the slice's next one may go. It is the end of a stretch. */

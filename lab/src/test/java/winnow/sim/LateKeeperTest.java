@@ -1,0 +1,76 @@
+package winnow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Multiset;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import winnow.base.row.Batch;
+import winnow.cluster.ledger.LedgerState;
+import winnow.query.plan.Expr;
+import winnow.query.projection.GroupMessages;
+
+/** A keeper of a large cluster that is behind makes no more work for that. */
+class LateKeeperTest {
+  private static final int HOLDER_GROUPS = 7;
+  private static final int PATIENCE_MILLIS = 5000;
+
+  /** A round has too many rows for a shared step. */
+  @Test
+  void oneReadServesAllWhoWait() {
+    KeptCounts kept = new KeptCounts(5, 1, 32_768);
+    SimNode keeper = kept.node(kept.keepers.getFirst().getFirst());
+    kept.run.keepOff(List.of(keeper));
+    keeper.pause(1900);
+    List<KeptCounts.Answer> answers = kept.readFor(1850);
+    assertThat(answers.stream().map(answer -> answer.state().watermark()).distinct())
+        .hasSizeGreaterThan(10);
+    int before = requestsOf(keeper);
+    kept.run.world.runUntil(
+        () -> answers.stream().allMatch(answer -> answer.groups().isDone()), PATIENCE_MILLIS);
+    assertThat(requestsOf(keeper) - before).isBetween(1, 4 * HOLDER_GROUPS);
+    kept.check(answers);
+  }
+
+  /** Those to holders go straight, or through a corner. */
+  private static int requestsOf(SimNode node) {
+    Multiset<String> kinds = node.host().network().kinds();
+    return kinds.count("Offer") + kinds.count("Ask");
+  }
+
+  /** Half a second's rows are far, and two seconds' are still worth a reader's wait. */
+  @Test
+  void aStandbyThatIsFarBehindGoesOnCopying() {
+    KeptCounts kept = new KeptCounts(5, 32, 512);
+    SimNode standby = kept.node(kept.keepers.getFirst().get(1));
+    long lag;
+    long endMillis = kept.run.world.nowMillis() + 4 * PATIENCE_MILLIS;
+    do {
+      assertThat(kept.run.world.nowMillis()).isLessThan(endMillis);
+      CompletableFuture<GroupMessages.Measured> copies =
+          standby.host().network().call(standby.id(), new GroupMessages.Measure(), PATIENCE_MILLIS);
+      kept.run.world.runFor(20);
+      lag =
+          standby.ledger().state().watermark()
+              - copies.resultNow().copies().stream()
+                  .filter(copy -> copy.slice() == 0)
+                  .mapToLong(GroupMessages.ViewCopy::watermark)
+                  .sum();
+    } while (lag < 12_000 || lag > 28_000);
+    LedgerState state = standby.ledger().state();
+    CompletableFuture<List<Batch>> read =
+        new KeeperReader(
+                standby.host(),
+                state,
+                state.watermark(),
+                kept.projection,
+                1,
+                Expr.Literal.TRUE,
+                "UTC")
+            .read();
+    kept.run.world.runUntil(read::isDone, PATIENCE_MILLIS);
+    assertThat(read).isCompletedExceptionally();
+    assertThat(read.exceptionNow()).hasMessageContaining("catching up");
+  }
+}
