@@ -116,9 +116,7 @@ public final class MembershipManager {
     liveness.gone(member);
   }
 
-  /**
-   * @param lostZone see {@link ZoneProbe#lostZone}
-   */
+  /** Is given the {@linkplain ZoneProbe#lostZone lost zone}, if there is one. */
   public void beat(LedgerState state, Optional<String> lostZone) {
     long now = host.nowMillis();
     decreedAtMillis.values().removeIf(at -> now - at >= REPEAT_MILLIS);

@@ -73,7 +73,7 @@ final class SinkRun {
     if (found == null && settings.resumes() && outlet.mayHaveForgotten()) {
       throw new Impasse(
           "its target has had rows, but has no position, which may have expired. Create it again"
-              + " with the option start: earliest if none of them was this table's");
+              + " with the option start: earliest if none of them is in this table, or has a copy there");
     }
     if (found != null && found.cluster() == mark(0).cluster() && !found.isOfTableOf(mark(0))) {
       return new InheritedTarget(ledger, source, settings, found).start(state, noted.position());
