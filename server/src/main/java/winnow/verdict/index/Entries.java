@@ -19,33 +19,35 @@ interface Entries {
         : new Merged(merge(inputs.subList(0, half)), merge(inputs.subList(half, inputs.size())));
   }
 
-  /** Two streams as one. */
-  final class Merged implements Entries {
-    private final Side left;
-    private final Side right;
+  /** A stream and its last chunk, of which {@code [at, end)} are not taken yet. */
+  final class Chunked {
+    final long[] chunk = new long[CHUNK];
+    int at;
+    int end;
+    private final Entries source;
 
-    private static final class Side {
-      final Entries source;
-      final long[] chunk = new long[CHUNK];
-      int at;
-      int end;
-
-      Side(Entries source) {
-        this.source = source;
-      }
-
-      int available() {
-        if (at == end) {
-          at = 0;
-          end = source.next(chunk);
-        }
-        return end - at;
-      }
+    Chunked(Entries source) {
+      this.source = source;
     }
 
+    /** Reads the next chunk if all are taken. 0 at the end. */
+    int available() {
+      if (at == end) {
+        at = 0;
+        end = source.next(chunk);
+      }
+      return end - at;
+    }
+  }
+
+  /** Two streams as one. */
+  final class Merged implements Entries {
+    private final Chunked left;
+    private final Chunked right;
+
     private Merged(Entries left, Entries right) {
-      this.left = new Side(left);
-      this.right = new Side(right);
+      this.left = new Chunked(left);
+      this.right = new Chunked(right);
     }
 
     @Override
@@ -54,7 +56,7 @@ interface Entries {
       while (count < CHUNK) {
         int steps = Math.min(CHUNK - count, Math.min(left.available(), right.available()));
         if (steps == 0) {
-          Side rest = left.available() > 0 ? left : right;
+          Chunked rest = left.available() > 0 ? left : right;
           int taken = Math.min(CHUNK - count, rest.available());
           System.arraycopy(rest.chunk, rest.at, into, count, taken);
           rest.at += taken;

@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class Filter {
   private static final int BLOCK_WORDS = 4;
   private static final int MAX_PROBES = 2 * BLOCK_WORDS;
   private static final long ALL_PROBES = (1L << MAX_PROBES) - 1;
+
+  /** As large as a chunk of entries, which has no checksum either while it is worked on. */
+  private static final int WINDOW_WORDS = Entries.CHUNK;
 
   private static final long PARITY_BIT = Long.MIN_VALUE;
 
@@ -93,8 +97,12 @@ final class Filter {
       long bits = RunEntry.scatter(fingerprint);
       check(block);
       long added = probes == ALL_PROBES ? setAll(block, bits) : setSome(block, bits);
-      words.put(block, words.get(block) ^ (PARITY_BIT * (parity(block) ^ 1)));
+      seal(block);
       return added == 0;
+    }
+
+    private void seal(int block) {
+      words.put(block, words.get(block) ^ (PARITY_BIT * (parity(block) ^ 1)));
     }
 
     private void check(int block) {
@@ -148,13 +156,59 @@ final class Filter {
       return missing == 0;
     }
 
-    void addAll(Entries entries) {
-      long[] chunk = new long[Entries.CHUNK];
-      for (int count; (count = entries.next(chunk)) > 0; ) {
-        for (int i = 0; i < count; i++) {
-          add(RunEntry.fingerprint(chunk[i]));
+    /**
+     * Adds the entries of some runs, all of which belong to this part. Their bits are gathered for
+     * a few blocks at a time, so that a block is checked and sealed once, and not for each of its
+     * keys.
+     */
+    void addAll(List<Entries> sources) {
+      List<Entries.Chunked> runs = sources.stream().map(Entries.Chunked::new).toList();
+      long[] window = new long[WINDOW_WORDS];
+      for (int first = SKIPPED_WORDS;
+          runs.stream().anyMatch(run -> run.available() > 0);
+          first += WINDOW_WORDS) {
+        for (Entries.Chunked run : runs) {
+          while (run.available() > 0) {
+            run.at = gather(run.chunk, run.at, run.end, window, first);
+            if (run.at < run.end) {
+              break;
+            }
+          }
         }
+        setFrom(window, first);
       }
+    }
+
+    /** Returns the first of the entries {@code [from, to)} that lies beyond the window. */
+    private int gather(long[] entries, int from, int to, long[] window, int first) {
+      for (int i = from; i < to; i++) {
+        long fingerprint = RunEntry.fingerprint(entries[i]);
+        int block = block(fingerprint) - first;
+        if (block >= WINDOW_WORDS) {
+          return i;
+        } else if (block < 0) {
+          throw Damage.inMemory("reading of a run");
+        }
+        long bits = RunEntry.scatter(fingerprint);
+        window[block + word(bits, 0)] |= mask(bits, 0);
+        window[block + word(bits, 1)] |= mask(bits, 1);
+        window[block + word(bits, 2)] |= mask(bits, 2);
+        window[block + word(bits, 3)] |= mask(bits, 3);
+      }
+      return to;
+    }
+
+    /** Moves the window's bits to the words from {@code first} on. */
+    private void setFrom(long[] window, int first) {
+      int count = Math.min(WINDOW_WORDS, words.capacity() - first);
+      for (int at = 0; at < count; at += BLOCK_WORDS) {
+        check(first + at);
+        for (int word = at; word < at + BLOCK_WORDS; word++) {
+          var _ = set(first + word, window[word]);
+        }
+        seal(first + at);
+      }
+      Arrays.fill(window, 0);
     }
 
     private int block(long fingerprint) {

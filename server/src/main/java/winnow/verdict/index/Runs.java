@@ -193,13 +193,16 @@ final class Runs implements AutoCloseable {
    * Completes a part of the filter that has the first {@code included} runs, and starts to use it.
    */
   void install(int part, Filter.Part built, int included) {
-    long from = Filter.start(part);
-    long to = Filter.start(part + 1);
-    for (Run run : runs.subList(included, runs.size())) {
-      built.addAll(run.entries(from, to));
-    }
-    memtable.addTo(built, from, to);
+    built.addAll(entriesOf(runs.subList(included, runs.size()), part));
+    memtable.addTo(built, Filter.start(part), Filter.start(part + 1));
     filter.replace(part, built);
+  }
+
+  /** What some runs have for one part of the filter. Needs no lock. */
+  static List<Entries> entriesOf(List<Run> some, int part) {
+    return some.stream()
+        .map(run -> run.entries(Filter.start(part), Filter.start(part + 1)))
+        .toList();
   }
 
   @Override

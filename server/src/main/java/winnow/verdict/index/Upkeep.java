@@ -106,9 +106,7 @@ final class Upkeep implements AutoCloseable {
   private void build(int part, Filter.Part built) {
     try {
       List<Run> seen = guard.get(runs::list);
-      for (Run run : seen) {
-        built.addAll(run.entries(Filter.start(part), Filter.start(part + 1)));
-      }
+      built.addAll(Runs.entriesOf(seen, part));
       // Within a batch, the filter has keys that are in no run or memtable yet.
       judging.inTurn(() -> guard.locked(() -> runs.install(part, built, seen.size())));
     } catch (RuntimeException | InternalError failure) {
