@@ -1,13 +1,10 @@
 package winnow.base.host;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,17 +17,12 @@ import java.util.Set;
  * slowest of hundreds of nodes, so the ledger, the links and judging come first. Feeds and readers
  * come next, as equals, and upkeep last. Linux does the rest, by each thread's nice value.
  *
- * <p>On a single core, a thread that is woken also lets the running one finish its slice. Otherwise
- * each task that one loop hands to another costs two switches, and each message a write of its own.
- *
  * <p>Threads are known by name, since the JVM and libraries start some of them. A small cluster
  * keeps equal ranks: lowering them also yields to other programs, and cannot be undone.
  */
 public final class ThreadRanks {
   private static final long CHECK_MILLIS = 1000;
   private static final int PRIO_PROCESS = 0;
-  private static final int SCHED_OTHER = 0;
-  private static final int SCHED_BATCH = 3;
   private static final int CLIENTS = 3;
   private static final int UPKEEP = 6;
 
@@ -59,22 +51,14 @@ public final class ThreadRanks {
 
   private static final MethodHandle SET_PRIORITY =
       Advice.function("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
-  private static final MethodHandle GET_POLICY =
-      Advice.function("sched_getscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-  private static final MethodHandle SET_POLICY =
-      Advice.function("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
-  private static final MemorySegment NO_REAL_TIME_PRIORITY = Arena.global().allocate(JAVA_INT);
 
-  private final int cores;
   private Set<String> ranked = Set.of();
 
-  ThreadRanks(int cores) {
-    this.cores = cores;
-  }
+  private ThreadRanks() {}
 
   /** Ranks this process's threads, and each new one within a second, once its cluster is large. */
   public static void start(Host host) {
-    ThreadRanks ranks = new ThreadRanks(host.cores());
+    ThreadRanks ranks = new ThreadRanks();
     host.loop("ranks")
         .every(
             CHECK_MILLIS,
@@ -88,21 +72,16 @@ public final class ThreadRanks {
   private void rankNewThreads() {
     Set<String> running =
         Set.of(Objects.requireNonNullElse(new File(THREADS.toString()).list(), new String[0]));
-    running.stream().filter(thread -> !ranked.contains(thread)).forEach(this::rank);
+    running.stream().filter(thread -> !ranked.contains(thread)).forEach(ThreadRanks::rank);
     ranked = running;
   }
 
-  /** A policy that the operator has chosen stays. */
-  void rank(String thread) {
+  private static void rank(String thread) {
     try {
-      int id = Integer.parseInt(thread);
-      if (cores == 1 && (int) GET_POLICY.invokeExact(id) == SCHED_OTHER) {
-        SET_POLICY.invokeExact(id, SCHED_BATCH, NO_REAL_TIME_PRIORITY);
-      }
       String name = Files.readString(THREADS.resolve(thread).resolve("comm"));
       for (Map.Entry<String, Integer> rank : NICE.entrySet()) {
         if (name.startsWith(rank.getKey())) {
-          SET_PRIORITY.invokeExact(PRIO_PROCESS, id, (int) rank.getValue());
+          SET_PRIORITY.invokeExact(PRIO_PROCESS, Integer.parseInt(thread), (int) rank.getValue());
         }
       }
     } catch (IOException _) {
