@@ -7,6 +7,7 @@ import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.host.Patience;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.raft.log.Incarnations;
 import winnow.cluster.raft.restart.LogClaim;
@@ -29,6 +30,7 @@ public final class LeaderWatch {
   /** If the leader has hung up too, one missed heartbeat is enough. */
   private static final long BROKEN_MILLIS = 150;
 
+  private static final int FOUNDER_LAST_LEVEL = 4;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Host host;
@@ -145,7 +147,8 @@ public final class LeaderWatch {
       return;
     }
     Succession succession =
-        new Succession(server.self(), silentMillis() > limitMillis() + BROKEN_MILLIS);
+        new Succession(
+            server.self(), silentMillis() > limitMillis() + BROKEN_MILLIS, founderIfLarge());
     for (int voter : server.voters().all()) {
       if (voter != server.self()) {
         host.network()
@@ -160,6 +163,13 @@ public final class LeaderWatch {
       }
     }
     loop.after(ANSWER_MILLIS, () -> decide(succession, ANSWER_MILLIS));
+  }
+
+  /** Earlier releases know no such rule, and two voters would stand at once. */
+  private int founderIfLarge() {
+    return patience.isLargeCluster() && ClusterLevel.current() >= FOUNDER_LAST_LEVEL
+        ? cluster.get().members().firstKey()
+        : Network.NOBODY;
   }
 
   /** A leader whose zone is lost is treated like one that has resigned. */

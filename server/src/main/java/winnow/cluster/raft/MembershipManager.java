@@ -14,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Network;
 import winnow.base.host.Request;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
@@ -50,6 +51,9 @@ public final class MembershipManager {
   /** Writers need the ledger to leave a stopping leader, and should not wait for both at once. */
   private static final long SETTLE_MILLIS = 400;
 
+  /** A hand-over costs as much as the election, so the feeds first catch up from that. */
+  private static final long FOUNDER_STAYS_MILLIS = 15_000;
+
   /** Stepping down names no heir, so a disk that is only as slow as the others must not do it. */
   private static final long STUCK_IN_CHANGE_MILLIS = 5000;
 
@@ -62,6 +66,7 @@ public final class MembershipManager {
   private final Supplier<AddressClaim.Caller> caller;
   private final Liveness liveness;
   private final long awayMillis;
+  private final long founderLeavesAtMillis;
   private final Map<Command, Long> decreedAtMillis = new HashMap<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
   private long drainsCheckedAtMillis;
@@ -90,6 +95,8 @@ public final class MembershipManager {
     this.caller = caller;
     liveness = new Liveness(self, host.nowMillis(), host.patience());
     awayMillis = awayMillis(host);
+    founderLeavesAtMillis =
+        host.nowMillis() + (formerLeader == Network.NOBODY ? 0 : FOUNDER_STAYS_MILLIS);
   }
 
   public static long awayMillis(Host host) {
@@ -166,7 +173,7 @@ public final class MembershipManager {
       leaveAtMillis = now + SETTLE_MILLIS;
     }
     leaving = cluster.isRestarting(self);
-    if ((cluster.isSlow(self) || isBusyFounder(cluster))
+    if ((cluster.isSlow(self) || (isBusyFounder(cluster) && now >= founderLeavesAtMillis))
         && now >= leaveAtMillis
         && handOver(cluster, prompt(cluster, voters.current()))) {
       // Nothing is committed during a hand-over, so one that fails is not repeated at once.

@@ -18,15 +18,18 @@ import winnow.cluster.raft.log.LogStatus;
 public final class Succession {
   private final int self;
   private final boolean impatient;
+  private final int unwilling;
   private final SortedMap<Integer, LogClaim> answers = new TreeMap<>();
 
   /**
    * @param impatient whether the leader has been silent for so long that, if it were dead, every
    *     voter would have missed it
+   * @param unwilling a voter that would soon hand over, and so comes last among equal logs
    */
-  public Succession(int self, boolean impatient) {
+  public Succession(int self, boolean impatient, int unwilling) {
     this.self = self;
     this.impatient = impatient;
+    this.unwilling = unwilling;
   }
 
   public void add(int voter, LogClaim answer) {
@@ -42,7 +45,10 @@ public final class Succession {
     int best =
         answers.entrySet().stream()
             .filter(answer -> answer.getKey() == self || mayStand(answer.getValue()))
-            .max(byLog.thenComparingInt(answer -> -answer.getKey()))
+            .max(
+                byLog
+                    .thenComparing(answer -> answer.getKey() != unwilling)
+                    .thenComparingInt(answer -> -answer.getKey()))
             .orElseThrow()
             .getKey();
     return best == self

@@ -1,6 +1,7 @@
 package winnow.cluster.raft.restart;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.base.host.Network.NOBODY;
 
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ class SuccessionTest {
   }
 
   private static boolean stands(int self, LogClaim own, int other, LogClaim answer) {
-    Succession succession = new Succession(self, false);
+    Succession succession = new Succession(self, false, NOBODY);
     succession.add(other, answer);
     return succession.falls(own);
   }
@@ -42,8 +43,20 @@ class SuccessionTest {
   }
 
   @Test
+  void aVoterThatWouldHandOverStandsOnlyWithTheMostRecentLog() {
+    Succession first = new Succession(1, false, 1);
+    first.add(2, at(10, true));
+    assertThat(first.falls(at(10, true))).isFalse();
+    assertThat(first.falls(at(11, true))).isTrue();
+
+    Succession second = new Succession(2, false, 1);
+    second.add(1, at(10, true));
+    assertThat(second.falls(at(10, true))).isTrue();
+  }
+
+  @Test
   void nobodyWaitsForAMoreRecentLogThatCannotWin() {
-    Succession succession = new Succession(2, false);
+    Succession succession = new Succession(2, false, NOBODY);
     succession.add(1, hopelessAt(12));
     assertThat(succession.isHopeless(at(11, true))).isTrue();
     assertThat(succession.falls(at(11, true))).isFalse();
@@ -56,7 +69,7 @@ class SuccessionTest {
   @Test
   void aMajorityWaitsOnlyBrieflyForAMoreRecentLogThatStillHasALeader() {
     for (boolean impatient : new boolean[] {false, true}) {
-      Succession succession = new Succession(2, impatient);
+      Succession succession = new Succession(2, impatient, NOBODY);
       succession.add(1, at(12, false));
       assertThat(succession.falls(at(10, true))).isFalse();
 
@@ -68,6 +81,6 @@ class SuccessionTest {
   @Test
   void aVoterThatAloneHasLostTheLeaderDoesNotDeposeIt() {
     assertThat(stands(2, at(10, true), 3, at(10, false))).isFalse();
-    assertThat(new Succession(2, false).falls(at(10, true))).isFalse();
+    assertThat(new Succession(2, false, NOBODY).falls(at(10, true))).isFalse();
   }
 }
