@@ -69,6 +69,9 @@ final class GroupKeeping {
   private final Map<String, KeptSlice> kept = new TreeMap<>();
   private final Set<KeptSlice> copying = new HashSet<>();
 
+  /** Those that have yet to copy what the other keepers made while this node was away. */
+  private final Set<String> outdated = new HashSet<>();
+
   /** By name, the slices that it keeps or should. */
   private final Map<String, Placed> placed = new TreeMap<>();
 
@@ -77,6 +80,7 @@ final class GroupKeeping {
 
   private @Nullable Basis basis;
   private boolean hadRoomOnDisk = true;
+  private boolean wasRestarting;
 
   /** The names that an earlier process left files of. */
   private Set<String> found;
@@ -93,12 +97,57 @@ final class GroupKeeping {
     keeper.loop().every(TICK_MILLIS, this::tick);
   }
 
-  /** Null unless it keeps that slice, by its newest state. */
+  /** Null unless it keeps that slice, by its newest state, and is fit to be asked for it. */
   @Nullable KeptSlice find(String name) {
     if (!kept.containsKey(name) && replace()) {
       settle();
     }
-    return kept.get(name);
+    noteReturn();
+    KeptSlice slice = kept.get(name);
+    return slice != null && isOutdated(slice) ? null : slice;
+  }
+
+  /**
+   * A node that comes back is the first keeper again at once. It would compute all that it has
+   * missed, from every holder and while its readers wait, though the others have those runs.
+   */
+  private void noteReturn() {
+    Cluster cluster = keeper.ledger().state().cluster();
+    int self = keeper.ledger().self();
+    boolean isRestarting = cluster.isUp(self) && cluster.isRestarting(self);
+    if (isRestarting && !wasRestarting) {
+      outdated.addAll(placed.keySet());
+    }
+    wasRestarting = isRestarting;
+  }
+
+  private boolean isOutdated(KeptSlice slice) {
+    if (outdated.contains(slice.name)
+        && (!slice.isBehind(keeper.ledger().state()) || promptOthers(slice).isEmpty())) {
+      outdated.remove(slice.name);
+    }
+    return outdated.contains(slice.name);
+  }
+
+  private List<Integer> promptOthers(KeptSlice slice) {
+    Cluster cluster = keeper.ledger().state().cluster();
+    return slice.keepers.stream()
+        .filter(node -> node != keeper.ledger().self())
+        .filter(node -> Routes.seemsPrompt(cluster, keeper.host().network(), node))
+        .toList();
+  }
+
+  private void copyMissed(KeptSlice slice) {
+    if (!slice.isAdvancing() && copying.add(slice)) {
+      var _ =
+          copy(slice, promptOthers(slice))
+              .thenRun(
+                  () -> {
+                    copying.remove(slice);
+                    outdated.remove(slice.name);
+                    slice.tendedMillis = keeper.nowMillis();
+                  });
+    }
   }
 
   List<GroupMessages.ViewCopy> describe() {
@@ -109,13 +158,18 @@ final class GroupKeeping {
     try {
       replace();
       settle();
+      noteReturn();
       keeper.folder().replaced().forgetOld(keeper.nowMillis());
       watchRoom();
       unread.note(kept.values(), keeper.ledger().state().watermark(), keeper.nowMillis());
       for (KeptSlice slice : List.copyOf(kept.values())) {
         slice.release(keeper.nowMillis() - KeptSlice.LONGEST_WAIT_MILLIS);
         steps.merge(slice);
-        tend(slice);
+        if (isOutdated(slice)) {
+          copyMissed(slice);
+        } else {
+          tend(slice);
+        }
       }
       steps.advance(true);
     } catch (RuntimeException failure) {
@@ -175,6 +229,7 @@ final class GroupKeeping {
         .filter(slice -> !placed.containsKey(slice.name) || slice.stack.isUnusable())
         .forEach(slice -> drop(slice.name));
     changedMillis.keySet().retainAll(placed.keySet());
+    outdated.retainAll(placed.keySet());
     placed.forEach(this::settle);
     Set<String> left = found;
     found = Set.of();
@@ -186,6 +241,9 @@ final class GroupKeeping {
     if (!kept.containsKey(name)
         && (found.contains(name) || (isKeeper && (place.isUsual || hasSettled(name))))) {
       kept.put(name, new KeptSlice(keeper, place.projection, place.slice, name));
+      if (wasRestarting) {
+        outdated.add(name);
+      }
     }
     if (isKeeper == kept.containsKey(name)) {
       changedMillis.remove(name);
