@@ -2,9 +2,11 @@ package winnow.cluster.overlay;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message.Lane;
@@ -69,26 +71,44 @@ public final class LinkKeeper {
       for (Lane lane : passes == 1 ? LANES : List.of(LANES.get(passes % LANES.size()))) {
         routes.neighbours().forEach(node -> due.add(new Link(node, lane)));
       }
+      if (passes % LANES.size() == 1) {
+        // Or a lost zone's rounds would wait for a third of all corners to shake hands.
+        routes.standInCorners().forEach(node -> due.add(new Link(node, Lane.INGEST)));
+      }
     }
     for (int i = 0; i < LINKS_A_TICK && !due.isEmpty(); i++) {
       Link link = due.remove();
-      knock(host, link.node, link.lane);
+      var _ = knock(host, link.node, link.lane);
     }
   }
 
   /** Opens a link, or keeps it from being closed as idle. */
-  public static void knock(Host host, int node, Lane lane) {
-    var _ = host.network().call(node, new Knock(lane), host.patience().millis(TIMEOUT_MILLIS));
+  public static CompletableFuture<Boolean> knock(Host host, int node, Lane lane) {
+    return host.network().call(node, new Knock(lane), host.patience().millis(TIMEOUT_MILLIS));
   }
 
-  /** Those whom this node reports to, and whom it needs at once if they are slow or fail. */
+  /**
+   * Those whom this node reports to or gives entries, and those whom it would at once if it were
+   * elected, or a relay were slow or lost with its zone.
+   */
   private List<Integer> ledgerPeers() {
     Seating seating = routes.seating();
-    return seating.relayOf(ledger.self()) == ledger.self()
-        ? seating.cluster().voters().stream().filter(routes::seemsUp).toList()
-        : Stream.concat(
-                Stream.of(seating.relayOf(ledger.self())),
-                Routes.standInsForRelay(seating, ledger.self()).stream().limit(2))
-            .toList();
+    int self = ledger.self();
+    List<Integer> voters = seating.cluster().voters();
+    List<Integer> relays = seating.relayAndHeirOf(seating.rowOf(self));
+    Set<Integer> peers = new LinkedHashSet<>(relays);
+    if (seating.relayOf(self) != self) {
+      peers.addAll(Routes.standInsForRelay(seating, self).stream().limit(2).toList());
+    }
+    if (seating.relayOf(self) == self || relays.contains(self)) {
+      peers.addAll(voters);
+    }
+    if (relays.contains(self)) {
+      peers.addAll(seating.row(seating.rowOf(self)));
+    }
+    if (voters.contains(self)) {
+      IntStream.range(0, seating.rows()).forEach(row -> peers.addAll(seating.relayAndHeirOf(row)));
+    }
+    return peers.stream().filter(node -> node != self && routes.seemsUp(node)).toList();
   }
 }

@@ -114,7 +114,8 @@ public final class Routes {
 
   /**
    * Up to two neighbours that seem prompt, through which a node that is no neighbour can be
-   * reached. They are its two corners if those will do, and otherwise one hop further from it.
+   * reached. They are its two corners if those will do, and otherwise one hop further from it, best
+   * where that hop leads to a node that seems prompt too.
    */
   List<Integer> waysTo(int destination, int except) {
     Seating now = seating();
@@ -124,15 +125,39 @@ public final class Routes {
         Stream.of(now.at(now.rowOf(destination), column), now.at(row, now.columnOf(destination)));
     int lines = Math.max(now.rows(), now.columns());
     Stream<Integer> detours =
-        IntStream.range(0, lines)
-            .mapToObj(step -> (destination + step) % lines)
-            .flatMap(line -> Stream.of(now.at(line, column), now.at(row, line)));
+        Stream.of(true, false)
+            .flatMap(
+                leadsOn ->
+                    IntStream.range(0, lines)
+                        .mapToObj(step -> (destination + step) % lines)
+                        .flatMap(line -> Stream.of(now.at(line, column), now.at(row, line)))
+                        .filter(way -> hasPromptCorner(now, way, destination) == leadsOn));
     return Stream.concat(corners, detours)
         .filter(way -> way != Network.NOBODY && way != except && way != ledger.self())
         .filter(this::seemsPrompt)
         .distinct()
         .limit(2)
         .toList();
+  }
+
+  private boolean hasPromptCorner(Seating now, int from, int destination) {
+    return seemsPrompt(now.at(now.rowOf(destination), now.columnOf(from)))
+        || seemsPrompt(now.at(now.rowOf(from), now.columnOf(destination)));
+  }
+
+  /** For each column, the corner that would stand in if the present one were lost with its zone. */
+  List<Integer> standInCorners() {
+    Seating now = seating();
+    List<Integer> standIns = new ArrayList<>();
+    for (int column = 0; column < now.columns(); column++) {
+      int present = cornerTo(now.at(0, column));
+      cornersTo(now.at(0, column))
+          .filter(corner -> !now.shareZone(corner, present))
+          .limit(1)
+          .filter(corner -> corner != ledger.self() && !now.areNeighbours(ledger.self(), corner))
+          .forEach(standIns::add);
+    }
+    return standIns;
   }
 
   /** The others that seem up, and to which a first or a second hop may lead. */

@@ -71,11 +71,7 @@ public final class Seating {
       guestsByRow.get(row).add(spared.get(i));
     }
     for (int row = 0; row < rows(); row++) {
-      relayByRow[row] =
-          row(row).stream()
-              .filter(this::mayRelay)
-              .min(Comparator.comparing(cluster::lags))
-              .orElse(Network.NOBODY);
+      relayByRow[row] = relayAmong(row(row).stream());
     }
   }
 
@@ -136,6 +132,26 @@ public final class Seating {
       cells[cell] = cells[cell] == Network.NOBODY ? standing.remove() : cells[cell];
     }
     return cells;
+  }
+
+  private int relayAmong(Stream<Integer> members) {
+    return members
+        .filter(this::mayRelay)
+        .min(Comparator.comparing(cluster::lags))
+        .orElse(Network.NOBODY);
+  }
+
+  /** A row's relay, and the one that it would have without that one's zone. */
+  List<Integer> relayAndHeirOf(int row) {
+    int relay = row < 0 ? Network.NOBODY : relayByRow[row];
+    int heir = relayAmong(row(row).stream().filter(node -> !shareZone(node, relay)));
+    return Stream.of(relay, heir).filter(node -> node != Network.NOBODY).toList();
+  }
+
+  public boolean shareZone(int one, int other) {
+    Member first = cluster.member(one);
+    Member second = cluster.member(other);
+    return first != null && second != null && first.place().zone().equals(second.place().zone());
   }
 
   private boolean mayRelay(int node) {

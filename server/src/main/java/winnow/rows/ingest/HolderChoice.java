@@ -42,6 +42,7 @@ final class HolderChoice {
 
   private final long slowMillis;
   private final RandomGenerator random;
+  private final SilentHolders silent;
   private HolderPlacement placement;
   private @Nullable KeyRoom keyRoom;
   private double usualLagMillis;
@@ -51,6 +52,7 @@ final class HolderChoice {
     this.host = host;
     this.ledger = ledger;
     this.random = host.random();
+    this.silent = new SilentHolders(host);
     this.placement = new HolderPlacement(ledger.state().cluster());
   }
 
@@ -237,6 +239,10 @@ final class HolderChoice {
         && shunned.keySet().stream().noneMatch(this::shuns);
   }
 
+  SilentHolders silent() {
+    return silent;
+  }
+
   int activeMembers() {
     return placement().size();
   }
@@ -252,7 +258,18 @@ final class HolderChoice {
   }
 
   private boolean trusts(int holder) {
-    return reaches(holder) && !shuns(holder) && !ledger.state().cluster().lags(holder);
+    return reaches(holder)
+        && !shuns(holder)
+        && !ledger.state().cluster().lags(holder)
+        && !isInDoubtfulZone(holder);
+  }
+
+  /** A replacement would as a rule come from the same zone, and cost the same wait again. */
+  private boolean isInDoubtfulZone(int holder) {
+    return shunned.size() > 1
+        && holder != ledger.self()
+        && host.patience().isLargeCluster()
+        && placement.inZoneOf(holder, shunned.keySet().stream().filter(this::shuns).toList()) > 1;
   }
 
   private boolean reaches(int holder) {

@@ -192,7 +192,10 @@ final class Replication {
    */
   void blameLaggards() {
     Sent oldest = pending.peekFirst();
-    if (oldest == null || !oldest.storedSomewhere) {
+    if (oldest != null && isLargeCluster()) {
+      blameSilent(oldest);
+    }
+    if (stopped || oldest == null || !oldest.storedSomewhere) {
       return;
     }
     List<Link> behind = links.stream().filter(link -> link.durableRows < oldest.endRow).toList();
@@ -209,6 +212,19 @@ final class Replication {
         blame(link.holder, "it is " + lag + " ms behind");
       } else if (!isLargeCluster() && !context.deadlines().isCrowded()) {
         repeatIfLost(link, silence);
+      }
+    }
+  }
+
+  /** The knock may be stuck behind rows on their way to a holder that is busy storing them. */
+  private void blameSilent(Sent oldest) {
+    List<Integer> silent = context.holders().silent().among(holders, oldest.sentMillis);
+    for (Link link : links) {
+      if (silent.contains(link.holder)
+          && link.patienceFactor == 1
+          && link.durableRows < oldest.endRow
+          && now() - link.progressMillis > context.holders().patienceMillis()) {
+        blame(link.holder, "it answers no knock, and the other holders do");
       }
     }
   }
