@@ -20,9 +20,11 @@ import winnow.base.host.Loop;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.rows.store.Absences;
 import winnow.rows.store.FileId;
 import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.LocalStore;
@@ -39,6 +41,7 @@ public final class Freezer {
   private static final long LOOK_MILLIS = 250;
   private static final long ASK_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 250;
+  private static final long OUTAGE_REST_MILLIS = 8_000;
   private static final int MAX_DOUBLINGS = 5;
   private static final int MAX_SPREADING = 16;
   private static final int FAILURES_BEFORE_AVOIDING = 2;
@@ -150,7 +153,7 @@ public final class Freezer {
       return;
     }
     Job job = jobs.computeIfAbsent(id, _ -> new Job(host.nowMillis()));
-    if (job.busy || host.nowMillis() < job.notBeforeMillis) {
+    if (job.busy || host.nowMillis() < job.notBeforeMillis + restMillis(state, extent)) {
       return;
     }
     if (!isUsable(extent, ledger.self())
@@ -176,9 +179,26 @@ public final class Freezer {
     }
   }
 
+  /**
+   * A lost zone closes every open extent at once, and each segment then needs new holders. That
+   * waits until the feeds have caught up, and is spread over as long again.
+   */
+  private long restMillis(LedgerState state, Extent extent) {
+    Cluster cluster = state.cluster();
+    boolean cutShort =
+        host.patience().isLargeCluster()
+            && !extent.holders().stream().allMatch(cluster::isUp)
+            && Absences.isWidespread(cluster, cluster.missing().size());
+    return cutShort ? OUTAGE_REST_MILLIS + Math.floorMod(scattered(extent), OUTAGE_REST_MILLIS) : 0;
+  }
+
+  private static int scattered(Extent extent) {
+    return Long.hashCode(extent.id() * 0x9E3779B97F4A7C15L) >>> 1;
+  }
+
   private void claim(Extent extent, Job job) {
     List<Integer> line = new ArrayList<>(extent.holders());
-    Collections.rotate(line, Long.hashCode(extent.id() * 0x9E3779B97F4A7C15L) >>> 1);
+    Collections.rotate(line, scattered(extent));
     // One feed can fill its writer's cores, while the other holders have time.
     line.sort(Comparator.comparing(holder -> holder == extent.writer()));
     line.sort(Comparator.comparing(ledger.state().cluster()::lags));

@@ -50,7 +50,10 @@ final class FreezingDebt {
     for (Extent extent : state.extents().unfrozen().values()) {
       if (extent.closed() && extent.rows() >= Limits.SMALL_ROWS) {
         heldRows += extent.holders().contains(self) ? extent.rows() : 0;
-        if (extent.writer() == self && extent.isCovered(state.watermark())) {
+        // One that has lost a holder may be left unfrozen for a while, so that feeds catch up.
+        if (extent.writer() == self
+            && extent.isCovered(state.watermark())
+            && extent.holders().stream().allMatch(state.cluster()::isUp)) {
           written.put(extent.id(), closedMillis.getOrDefault(extent.id(), nowMillis));
         }
       }
