@@ -503,6 +503,10 @@ public final class KeyIndex implements AutoCloseable {
     keysByTable.putAll(manifest.keysByTable());
     rising.recover(manifest.rising(), keysByTable.keySet());
     Entering.again(manifest.indexedPage(), readBack, hash, fingerprintBits, runs, this::makeRoom);
+    if (rising.needsFilter()) {
+      // Until the filter is built, every new key reads them, and would fetch them page by page.
+      upkeep.favourSieves();
+    }
   }
 
   private void rule(KeyBatch batch, LongConsumer losers, Set<Long> inconsistent, Runnable ruled) {

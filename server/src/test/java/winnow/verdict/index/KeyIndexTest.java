@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -319,6 +321,43 @@ class KeyIndexTest {
       write(disk, name, whole, whole.length);
     }
     assertThat(isRefused(this::assertFindsAll)).isFalse();
+  }
+
+  /** A sieve has about a byte for each key, and a run's entries five or more. */
+  @Test
+  void anIndexHasReadItsSievesTwiceBeforeItJudgesWithoutAFilter() {
+    try (KeyIndex index = open("a", 64)) {
+      for (int piece = 0; piece < 100; piece++) {
+        judgeAndCheck(index, nextKeys(1000, false));
+        index.tidy();
+      }
+      index.checkpoint();
+    }
+    Disk disk = new LocalDisk(folder);
+    AtomicLong bytes = new AtomicLong();
+    Disk counting =
+        Reflection.newProxy(
+            Disk.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(disk, arguments);
+              return method.getName().equals("open") && arguments[0].toString().endsWith(".run")
+                  ? countingReads((DiskFile) result, bytes)
+                  : result;
+            });
+    try (KeyIndex index = KeyIndex.open(new IndexFiles(counting, "a"), HASH, 64, MEMORY, 99)) {
+      assertThat(bytes.get()).isBetween(index.keys(), 3 * index.keys());
+    }
+  }
+
+  private static DiskFile countingReads(DiskFile file, AtomicLong bytes) {
+    return Reflection.newProxy(
+        DiskFile.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("read") && arguments.length == 4) {
+            bytes.addAndGet((int) arguments[3]);
+          }
+          return method.invoke(file, arguments);
+        });
   }
 
   @Test
