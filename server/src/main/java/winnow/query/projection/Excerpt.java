@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.base.row.Type;
@@ -21,8 +22,12 @@ record Excerpt(long[] positions, Batch rows) {
     return new Excerpt(new long[0], VectorAppender.concat(List.of(), types));
   }
 
-  /** With these ascending positions too. It is the same if it has them. */
-  Excerpt with(long[] wanted, GroupRun run, List<Type> types) {
+  /**
+   * With these ascending positions too. It is the same if it has them.
+   *
+   * @param run adds its rows within ascending ranges of positions
+   */
+  Excerpt with(long[] wanted, BiConsumer<long[], List<Batch>> run, List<Type> types) {
     long[] missing = new long[wanted.length];
     long[] ranges = new long[2 * wanted.length];
     int count = 0;
@@ -41,7 +46,7 @@ record Excerpt(long[] positions, Batch rows) {
       return this;
     }
     List<Batch> pieces = new ArrayList<>(List.of(rows));
-    run.read(Arrays.copyOf(ranges, 2 * count), pieces);
+    run.accept(Arrays.copyOf(ranges, 2 * count), pieces);
     Batch all = VectorAppender.concat(pieces, types);
     int[] order = new PositionOrder().sort((LongColumn) all.column(0)).rows();
     long[] known = Longs.concat(positions, Arrays.copyOf(missing, count));

@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,7 +18,9 @@ import winnow.query.exec.RowFilter;
 import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.VectorAppender;
 import winnow.query.exec.vector.Vectors;
+import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
+import winnow.query.sql.rel.Rel;
 
 /**
  * Finds the first few groups in an order without adding up all. It reads the cells with the highest
@@ -25,7 +28,8 @@ import winnow.query.plan.Plan;
  * as the last one wanted. Where bounds tell little, that reads everything.
  *
  * <p>Runs never change, so it remembers each one's bounds and {@link Excerpt}, and what it found in
- * the same runs. Safe from any thread.
+ * the same runs. For a day that it finds changed, it keeps a {@link TopFront}. Safe from any
+ * thread.
  */
 public final class TopSearch {
   /** So few are soon read whole. */
@@ -42,24 +46,33 @@ public final class TopSearch {
 
   private static final long MOST_FOUND_BYTES = 2 << 20;
   private static final int MOST_SINGLES = 4096;
+  private static final int MOST_IN_FRONT = 1024;
   private static final int ENTRY_BYTES = 512;
 
   private record ExcerptKey(Object run, int day) {}
 
-  private record FoundKey(List<Object> runs, long from, long to, TopQuery query, String zone) {}
+  /** By the first run, so that a day that grows takes the room of no other. */
+  private record FoundKey(Object run, long from, long to, TopQuery query, String zone) {}
+
+  /** The last answer, and the identities of its runs. */
+  private record Found(List<Object> runs, Batch rows, @Nullable TopFront front) {
+    long sizeBytes() {
+      return rows.sizeBytes() + (front == null ? 0 : front.sizeBytes());
+    }
+  }
 
   private final Cache<BoundLayers.Key, BoundLayers.Layer> bounds;
   private final Cache<ExcerptKey, Excerpt> excerpts;
-  private final Cache<FoundKey, Batch> found;
+  private final Cache<FoundKey, Found> found;
 
   /** It remembers no more than these bytes. */
   TopSearch(long bytes) {
-    bounds = cache(bytes / 8 * 3, (_, layer) -> layer.bounds().sizeBytes());
-    excerpts = cache(bytes / 8 * 3, (_, excerpt) -> excerpt.sizeBytes());
+    bounds = cache(bytes / 16 * 5, (_, layer) -> layer.bounds().sizeBytes());
+    excerpts = cache(bytes / 16 * 5, (_, excerpt) -> excerpt.sizeBytes());
     found =
         cache(
-            bytes / 4,
-            (key, rows) -> rows.sizeBytes() + PlanWeight.of(List.of(key.query.condition())));
+            bytes / 16 * 6,
+            (key, last) -> last.sizeBytes() + PlanWeight.of(List.of(key.query.condition())));
   }
 
   private static <K, V> Cache<K, V> cache(long bytes, ToLongBiFunction<K, V> size) {
@@ -86,16 +99,53 @@ public final class TopSearch {
     if (GroupRun.blocksWithin(touched, from, to) <= FEW_BLOCKS) {
       return null;
     }
-    FoundKey key = new FoundKey(GroupRun.identities(touched), from, to, query, execution.zone());
-    Batch rows = found.getIfPresent(key);
+    FoundKey key = new FoundKey(touched.getFirst().identity(), from, to, query, execution.zone());
+    List<Object> identities = GroupRun.identities(touched);
+    Found last = found.getIfPresent(key);
+    if (last != null && last.runs.equals(identities)) {
+      return last.rows;
+    }
+    TopFront front = last == null ? null : frontFor(layout, touched, key, last.front, execution);
+    Batch rows = null;
+    if (front != null && front.known() != null) {
+      Search search = new Search(layout, runs, touched, query, execution);
+      rows = search.beside(front, from, to);
+      front =
+          rows == null ? front.spent() : new TopFront(front.base(), front.bounds(), search.ofBase);
+    }
     if (rows == null) {
       BoundLayers layers = new BoundLayers(bounds, touched, from, to, query.order());
       rows = new Search(layout, runs, touched, query, execution).within(layers);
-      if (rows != null) {
-        found.put(key, rows);
-      }
+    }
+    if (rows != null) {
+      found.put(key, new Found(identities, rows, front));
     }
     return rows;
+  }
+
+  /** Where rows are subtracted, a merged one does not tell what it adds to a group's score. */
+  private @Nullable TopFront frontFor(
+      KeptLayout layout,
+      List<GroupRun> runs,
+      FoundKey key,
+      @Nullable TopFront last,
+      Execution execution) {
+    int count = TopFront.WIDTH * key.query.count();
+    if (layout.subtracts()
+        || count > MOST_IN_FRONT
+        || !runs.stream().allMatch(GroupRun::isNarrow)) {
+      return null;
+    } else if (last != null && last.fits(runs, key.from, key.to)) {
+      return last;
+    }
+    List<GroupRun> base = runs.subList(0, TopFront.baseOf(runs, key.from, key.to));
+    if (base.isEmpty()) {
+      return null;
+    }
+    // A group that fails the condition now may pass it later.
+    TopQuery all = new TopQuery(key.query.order(), Expr.Literal.TRUE, count);
+    return new Search(layout, base, base, all, execution)
+        .front(new BoundLayers(bounds, base, key.from, key.to, all.order()));
   }
 
   private final class Search {
@@ -111,6 +161,9 @@ public final class TopSearch {
 
     /** Each group so far that passes, and was among the best when it was read. */
     private final List<Batch> kept = new ArrayList<>();
+
+    /** What stands for the first runs, in a search beside a front. */
+    private @Nullable Excerpt ofBase;
 
     private HighestScores best;
     private int keptRows;
@@ -158,12 +211,76 @@ public final class TopSearch {
       return narrow() ? kept.getFirst() : null;
     }
 
+    /** Of its runs as a base. It is spent if the search gives up, or too many groups tie. */
+    TopFront front(BoundLayers layers) {
+      Batch rows = within(layers);
+      if (rows != null && rows.rows() <= 2 * query.count()) {
+        long[] positions =
+            Arrays.stream(Vectors.longs(rows.column(0)), 0, rows.rows())
+                .sorted()
+                .distinct()
+                .toArray();
+        // Lower groups may share those positions.
+        Batch all = readSingles(positions);
+        long[] scores = scores(all);
+        if (scores != null) {
+          return TopFront.of(touched, new Excerpt(positions, all), scores, best.least());
+        }
+      }
+      return new TopFront(GroupRun.identities(touched), new ScoreBounds(0), null);
+    }
+
+    /** It surveys only the later runs. Null unless single positions decide the search. */
+    @Nullable Batch beside(TopFront front, long from, long to) {
+      List<GroupRun> base = touched.subList(0, front.base().size());
+      List<GroupRun> later = touched.subList(base.size(), touched.size());
+      ScoreBounds all = front.bounds();
+      if (!later.isEmpty()) {
+        all = all.with(BoundsSurvey.of(later, from, to, query.order()), query.order().adds());
+      }
+      ofBase = front.known();
+      // Some high bounds prove empty, and wider rounds would pass the front's last group.
+      int cells = query.count() + Math.ceilDiv(query.count(), 2);
+      for (long most = Long.MAX_VALUE; most >= best.least(); ) {
+        long least = Math.max(best.least(), all.reachedBy(cells, most));
+        long[] ranges = all.between(least, most);
+        if (wideAmong(ranges) > 0
+            || ranges.length / 2 > MOST_IN_FRONT
+            || !take(readBeside(base, later, ranges))) {
+          return null;
+        }
+        most = least - 1;
+      }
+      return narrow() ? kept.getFirst() : null;
+    }
+
+    private Batch readBeside(List<GroupRun> base, List<GroupRun> later, long[] singles) {
+      long[] positions =
+          IntStream.range(0, singles.length / 2).mapToLong(at -> singles[2 * at]).toArray();
+      Excerpt grown =
+          Objects.requireNonNull(ofBase)
+              .with(positions, (some, into) -> into.add(merge.read(base, some)), layout.types());
+      ofBase = grown;
+      return merge.read(
+          Rel.concat(base.subList(0, 1), later),
+          (run, pieces) -> {
+            if (run == base.getFirst()) {
+              pieces.add(grown.at(positions));
+            } else {
+              run.read(singles, pieces);
+            }
+          },
+          1);
+    }
+
+    private static long wideAmong(long[] ranges) {
+      return IntStream.range(0, ranges.length / 2)
+          .filter(range -> ranges[2 * range + 1] - ranges[2 * range] > 1)
+          .count();
+    }
+
     private boolean isCostly(long[] ranges) {
-      long wide =
-          IntStream.range(0, ranges.length / 2)
-              .filter(range -> ranges[2 * range + 1] - ranges[2 * range] > 1)
-              .count();
-      return wide > FEW_BLOCKS || ranges.length / 2 > MOST_SINGLES;
+      return wideAmong(ranges) > FEW_BLOCKS || ranges.length / 2 > MOST_SINGLES;
     }
 
     private long blocksOf(long[] ranges) {
@@ -209,7 +326,7 @@ public final class TopSearch {
           (known == null || known.positions().length > 2 * mostSingles
                   ? Excerpt.empty(layout.types())
                   : known)
-              .with(positions, run, layout.types());
+              .with(positions, run::read, layout.types());
       if (grown != known) {
         excerpts.put(key, grown);
       }

@@ -1,13 +1,18 @@
 package winnow.query.projection;
 
+import com.google.common.reflect.Reflection;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.InvocationTargetException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Disk;
+import winnow.base.host.DiskFile;
 import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Machine;
@@ -46,6 +51,9 @@ final class ModelledStack implements AutoCloseable {
   final Execution execution;
   final GroupMerge merge;
 
+  /** How often its files have been read. */
+  long fileReads;
+
   private long freeBytes = Long.MAX_VALUE;
 
   private final Machine host;
@@ -66,9 +74,23 @@ final class ModelledStack implements AutoCloseable {
     host = new Machine(disk, null, Settings.DEFAULTS, new SimpleMeterRegistry(), _ -> {});
     execution = new Workspace(host).open(Bindings.NONE);
     memory = new MemoryPool(memoryBytes);
-    folder = new RunFolder(disk, memory, room);
+    folder = new RunFolder(counting(Disk.class, disk), memory, room);
     stack = new RunStack(folder, NAME, folder.recover(NAME, _ -> true));
     merge = new GroupMerge(layout, execution);
+  }
+
+  private <T> T counting(Class<T> type, T real) {
+    return Reflection.newProxy(
+        type,
+        (_, method, arguments) -> {
+          fileReads += method.getName().equals("read") ? 1 : 0;
+          try {
+            Object result = method.invoke(real, arguments);
+            return result instanceof DiskFile file ? counting(DiskFile.class, file) : result;
+          } catch (InvocationTargetException failure) {
+            throw Objects.requireNonNull(failure.getCause());
+          }
+        });
   }
 
   void setDiskFull(boolean isFull) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import winnow.base.row.Batch;
 import winnow.base.row.Batches;
 import winnow.base.row.Type;
@@ -117,6 +118,70 @@ class TopSearchTest {
         assertThat(kept.text(top, Streams.of(found))).as("%s", top).isEqualTo(right);
       }
       return true;
+    }
+  }
+
+  /** Each query is repeated, so that it gets a front, while groups rise, fall and turn up. */
+  @ParameterizedTest
+  @EnumSource
+  void theFirstGroupsFollowADayThatKeepsChanging(Amounts amounts) {
+    Random random = new Random(amounts.ordinal());
+    List<Trade> all = new ArrayList<>();
+    try (ModelledStack kept = new ModelledStack(dir, Plan.Mode.WINNERS, 16 << 20)) {
+      for (int step = 1; step <= 24; step++) {
+        int rows = step == 1 ? 30_000 : 1 << random.nextInt(12);
+        List<Trade> added = Stream.generate(() -> trade(random, amounts)).limit(rows).toList();
+        all.addAll(added);
+        kept.stack.add(kept.run(step - 1, step, added, List.of()), 3000L * step);
+        kept.mergeDue(3000L * step);
+        List<Batch> expected = new ArrayList<>();
+        Streams.drain(kept.expected(all), expected::add);
+        Random same = new Random(1);
+        for (int query = 0; query < 10; query++) {
+          isFound(kept, expected, same);
+        }
+      }
+    }
+  }
+
+  /** The memory has room for the bounds and excerpts of only a few days. */
+  @Test
+  void daysThatEachGainAFewRowsAreNotSurveyedAgain() {
+    int days = 12;
+    Random random = new Random(1);
+    try (ModelledStack kept = new ModelledStack(dir, Plan.Mode.WINNERS, 2 << 20)) {
+      List<Expr> columns = Expr.refs(kept.layout.types());
+      Plan top =
+          top(kept.all(), List.of(new SortKey(columns.get(FIRST_STATE + 1), true, true)), 20);
+      long firstReads = 0;
+      for (int step = 0; step < 6; step++) {
+        List<Trade> added =
+            Stream.generate(
+                    () ->
+                        new Trade(
+                            DAY + random.nextInt(days),
+                            "a" + (int) Math.exp(random.nextDouble(8)),
+                            (long) Math.exp(random.nextDouble(8)),
+                            random.nextLong(-1000, 1000)))
+                .limit(days * (step == 0 ? 100_000L : 100))
+                .toList();
+        kept.stack.add(kept.run(step, step + 1, added, List.of()), 0);
+        long before = kept.fileReads;
+        try (RunStack.Pinned all = kept.stack.pin(step + 1)) {
+          for (long day = DAY; day < DAY + days; day++) {
+            long[] ranges =
+                new GroupPositions(kept.layout).wanted(null, day, day).ranges(all.runs());
+            assertThat(
+                    kept.folder.tops().find(kept.layout, all.runs(), ranges, top, kept.execution))
+                .isNotNull();
+          }
+        }
+        long reads = kept.fileReads - before;
+        firstReads = step == 0 ? reads : firstReads;
+        assertThat(step < 2 || reads < firstReads / 20)
+            .as("%d reads after %d", reads, firstReads)
+            .isTrue();
+      }
     }
   }
 
