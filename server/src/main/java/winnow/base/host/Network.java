@@ -36,6 +36,11 @@ public interface Network {
     default boolean isDown(int node) {
       return false;
     }
+
+    /** Whether it is up, and marked as one that has yet to catch up. Safe from any thread. */
+    default boolean isJustBack(int node) {
+      return false;
+    }
   }
 
   void send(int node, Message message);

@@ -58,6 +58,11 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     default boolean isGivenUpByOthers() {
       return false;
     }
+
+    /** Whether the peer or this node has just come back from being down. */
+    default boolean isAnEndJustBack() {
+      return false;
+    }
   }
 
   /**
@@ -99,6 +104,11 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   private boolean givenUp;
   private boolean pinged;
   private boolean suspected;
+
+  private boolean knowsOfReturn;
+
+  /** Whether it was long silent when one of its ends came back, and has been since. */
+  private boolean outlastsOutage;
 
   /** Whether one call that times out in silence is evidence enough against the peer. */
   private boolean hasty;
@@ -268,11 +278,20 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     hasty = !patience.isLargeCluster() && !patience.isLate();
     if (isWaiting()) {
       long silentMillis = ++silentTicks * TICK_MILLIS;
+      if (outlastsOutage) {
+        // TCP has doubled its pauses all through the outage, and a new connection has none.
+        retired = true;
+        channel.close();
+        return;
+      }
+      boolean back = watcher.isAnEndJustBack();
+      outlastsOutage = back && !knowsOfReturn && silentMillis >= SUSPECT_MILLIS;
+      knowsOfReturn = back;
       boolean down = watcher.isGivenUpByOthers();
       if (down && pinged && silentMillis >= SUSPECT_MILLIS) {
         failCalls("is down");
       }
-      if (!pinged && (down || silentMillis >= patience.millis(PING_MILLIS))) {
+      if (!pinged && (down || outlastsOutage || silentMillis >= patience.millis(PING_MILLIS))) {
         pinged = true;
         ping();
       } else if (silentMillis >= patience.millis(CLOSE_AT_TICK * TICK_MILLIS)) {
@@ -315,6 +334,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
     silentTicks = 0;
     pinged = false;
     suspected = false;
+    outlastsOutage = false;
     if (frame.kind() != Frame.Kind.FAILURE) {
       watcher.heard();
     }

@@ -352,6 +352,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
       }
 
       @Override
+      public boolean isAnEndJustBack() {
+        Identity me = identity;
+        return me.directory.isJustBack(route.node) || me.directory.isJustBack(me.self);
+      }
+
+      @Override
       public void closed(Link link) {
         // Through compute, which waits for a dial that has not returned yet.
         links.compute(route, (_, known) -> known == link ? null : known);

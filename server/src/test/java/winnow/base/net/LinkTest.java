@@ -22,6 +22,8 @@ class LinkTest {
   private static final class Closings implements Link.Watcher {
     final List<Link> links = new ArrayList<>();
     boolean down;
+    boolean back;
+    boolean blamed;
 
     @Override
     public boolean isGivenUpByOthers() {
@@ -29,10 +31,17 @@ class LinkTest {
     }
 
     @Override
+    public boolean isAnEndJustBack() {
+      return back;
+    }
+
+    @Override
     public void heard() {}
 
     @Override
-    public void silent() {}
+    public void silent() {
+      blamed = true;
+    }
 
     @Override
     public void closed(Link link) {
@@ -88,6 +97,41 @@ class LinkTest {
 
     assertThat(call).isCompletedExceptionally();
     assertThat(watcher.links).isEmpty();
+  }
+
+  @Test
+  void aLinkThatIsStillSilentAfterAnOutageMakesWayForANewOne() {
+    Closings watcher = new Closings();
+
+    CompletableFuture<?> call = callThroughReturn(watcher, 8, 2);
+
+    assertThat(watcher.links).hasSize(1);
+    assertThat(call).isCompletedExceptionally();
+    assertThat(watcher.blamed).isFalse();
+  }
+
+  @Test
+  void aPeerThatIsSlowOnlySinceItsReturnKeepsItsLink() {
+    Closings watcher = new Closings();
+
+    assertThat(callThroughReturn(watcher, 1, 12)).isNotDone();
+    assertThat(watcher.links).isEmpty();
+  }
+
+  private static CompletableFuture<?> callThroughReturn(
+      Closings watcher, int ticksBefore, int ticksAfter) {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    Link link = new Link(channel, "peer:1", PING, Queues.OF_PROCESS, watcher);
+    link.begin(channel.newSucceededFuture());
+    CompletableFuture<?> call = link.call(1, Unpooled.copyInt(1), Boolean.class, 60_000);
+    channel.runPendingTasks();
+    Patience patience = new Patience(() -> 0);
+    patience.setLargeCluster(true);
+    for (int tick = 0; tick < ticksBefore + ticksAfter; tick++) {
+      watcher.back = tick >= ticksBefore;
+      link.tick(patience);
+    }
+    return call;
   }
 
   @Test

@@ -208,6 +208,12 @@ public final class Roster implements Network.Directory {
     return member != null && !member.up();
   }
 
+  @Override
+  public boolean isJustBack(int node) {
+    Cluster known = cluster;
+    return known.isUp(node) && known.isRestarting(node);
+  }
+
   private static Optional<String> link(Cluster cluster, int node) {
     return Optional.ofNullable(cluster.member(node)).map(member -> member.place().link());
   }
