@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Callbacks;
 import winnow.base.host.Loop;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
@@ -50,6 +51,7 @@ final class Router {
 
   private List<Consignment> lingering = new ArrayList<>();
   private long lingeringBytes;
+  private long awaitedRound = -1;
   private Loop.@Nullable Timer timer;
 
   /** Hands this node's deliveries to {@code arrivals}, on the context's loop. */
@@ -118,12 +120,31 @@ final class Router {
     long first = state.order().firstUncoveredRound();
     owed.headMap(first).clear();
     BitSet slices = note(arrived, state);
-    if (arrived.round() < first || arrived.round() >= state.order().nextRound()) {
-      return arrived.round() < first;
+    if (arrived.round() < first) {
+      return true;
+    } else if (arrived.round() >= state.order().nextRound()) {
+      lookAgainWithItsRound(arrived);
+      return false;
     }
     Round round = state.order().uncovered().get((int) (arrived.round() - first));
     return owed.computeIfAbsent(round.number(), _ -> sentFromThisRow(state, round)).stream()
         .allMatch(slices::get);
+  }
+
+  /** A busy corner may get all the keys of a round before it hears of that round. */
+  private void lookAgainWithItsRound(Consignment early) {
+    if (early.round() > awaitedRound) {
+      awaitedRound = early.round();
+      Callbacks.on(
+          context.loop(),
+          context.ledger().await(state -> state.order().nextRound() > early.round(), LINGER_MILLIS),
+          _ -> {
+            if (completes(early)) {
+              passOn();
+            }
+          },
+          _ -> {});
+    }
   }
 
   private BitSet sentFromThisRow(LedgerState state, Round round) {

@@ -3,6 +3,7 @@ package winnow.verdict.shard;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -231,7 +232,7 @@ final class Shards {
     room.ration(state, shards, learning());
     boolean waiting = false;
     long needed = Long.MAX_VALUE;
-    for (Shard shard : shards) {
+    for (Shard shard : inOrderOfJudging()) {
       waiting |= shard.step(state);
       if (shard.role() == Role.SERVING && !shard.isPaused()) {
         needed = Math.min(needed, shard.next());
@@ -250,6 +251,21 @@ final class Shards {
                 stepSoon();
               });
     }
+  }
+
+  /**
+   * The nodes of a group have the same ranges, and sit in adjacent rows of the grid. Each begins
+   * with another range, so all have two verdicts long before any node has judged all of its own.
+   */
+  private List<Shard> inOrderOfJudging() {
+    if (context.routes().isDirect()) {
+      return shards;
+    }
+    List<Shard> turned = new ArrayList<>(shards);
+    turned.sort(Comparator.comparing(shard -> shard.name.range()));
+    int row = context.routes().seating().rowOf(context.self());
+    Collections.rotate(turned, row * turned.size() / state.cluster().copies());
+    return turned;
   }
 
   /** Follows a change of the key map, or the covering of the last round with an older one. */

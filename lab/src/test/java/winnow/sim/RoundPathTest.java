@@ -1,0 +1,57 @@
+package winnow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import winnow.base.row.Batch;
+import winnow.base.row.LongColumn;
+
+/** What a lone statement waits for on the overlay, in simulated time. */
+class RoundPathTest {
+  private static final int STATEMENTS = 9;
+
+  private final ScaleRun run = new ScaleRun(1, 40, Map.of());
+
+  /** A corner that missed the moment would hold them for 100 ms. */
+  @Test
+  void cornersThatHearOfARoundAfterItsKeysPassThoseOnAtOnce() {
+    write();
+    run.world
+        .consensus()
+        .observe(
+            (_, state) -> {
+              if (!state.order().uncovered().isEmpty()) {
+                long extent = state.order().uncovered().getLast().slices().getFirst().extent();
+                delayEntriesExceptTo(state.extents().unfrozen().get(extent).holders());
+              }
+            });
+
+    long[] millis = new long[STATEMENTS];
+    for (int i = 0; i < STATEMENTS; i++) {
+      millis[i] = write();
+    }
+
+    Arrays.sort(millis);
+    assertThat(millis[STATEMENTS / 2]).isBetween(20L, 90L);
+  }
+
+  private void delayEntriesExceptTo(List<Integer> holders) {
+    for (SimNode node : run.world.nodes()) {
+      if (!holders.contains(node.id()) && node != run.world.consensus().leader()) {
+        node.host().setStalled("ledger", true);
+        run.world.after(20, () -> node.host().setStalled("ledger", false));
+      }
+    }
+  }
+
+  private long write() {
+    run.world.runFor(200);
+    long startMillis = run.world.nowMillis();
+    Batch keys = Batch.of(LongColumn.of(run.world.random().longs(10).toArray()));
+    run.world.await(run.servicesOf(run.world.member(20)).ingest().write(0, run.table(), keys));
+    return run.world.nowMillis() - startMillis;
+  }
+}
