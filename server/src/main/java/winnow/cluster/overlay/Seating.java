@@ -71,7 +71,7 @@ public final class Seating {
       guestsByRow.get(row).add(spared.get(i));
     }
     for (int row = 0; row < rows(); row++) {
-      relayByRow[row] = relayAmong(row(row).stream());
+      relayByRow[row] = relayAmong(relaysInTurn(row));
     }
   }
 
@@ -143,8 +143,11 @@ public final class Seating {
 
   /** A row's relay, and the one that it would have without that one's zone. */
   List<Integer> relayAndHeirOf(int row) {
-    int relay = row < 0 ? Network.NOBODY : relayByRow[row];
-    int heir = relayAmong(row(row).stream().filter(node -> !shareZone(node, relay)));
+    if (row < 0) {
+      return List.of();
+    }
+    int relay = relayByRow[row];
+    int heir = relayAmong(relaysInTurn(row).filter(node -> !shareZone(node, relay)));
     return Stream.of(relay, heir).filter(node -> node != Network.NOBODY).toList();
   }
 
@@ -152,6 +155,16 @@ public final class Seating {
     Member first = cluster.member(one);
     Member second = cluster.member(other);
     return first != null && second != null && first.place().zone().equals(second.place().zone());
+  }
+
+  /**
+   * A row's guests, and then its workers from beyond the diagonal. If the relays were of one
+   * column, some key ranges would have all their copies on these busy nodes.
+   */
+  private Stream<Integer> relaysInTurn(int row) {
+    return Stream.concat(
+        guestsByRow.get(row).stream(),
+        present(IntStream.range(0, columns()).map(step -> at(row, (row + 1 + step) % columns()))));
   }
 
   private boolean mayRelay(int node) {
@@ -246,8 +259,8 @@ public final class Seating {
   }
 
   /**
-   * The member that stands between this one and the leader: the first of its row that is up and has
-   * no vote, and if possible does not lag. A voter, and a node with no such member, is its own.
+   * The member that stands between this one and the leader: one of its row that is up and has no
+   * vote, and if possible does not lag. A voter, and a node with no such member, is its own.
    */
   public int relayOf(int node) {
     Member member = cluster.member(node);

@@ -46,6 +46,18 @@ class SeatingTest {
     assertThat(Seating.of(cluster).isFrontDoor(1)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {33, 45, 60, 99})
+  void relaysThatHoldRowsAreSpreadOverTheColumns(int nodes) {
+    Seating seating = Seating.of(withVoters(Clusters.inZones("a".repeat(nodes)), 4, 1).cluster());
+
+    assertThat(
+            IntStream.range(0, seating.rows())
+                .mapToObj(row -> seating.columnOf(seating.relayOfRowOf(seating.at(row, 0))))
+                .distinct())
+        .hasSizeGreaterThanOrEqualTo(5);
+  }
+
   /** The newest members vote. */
   private static LedgerState withVoters(LedgerState state, int tolerance, int voters) {
     Cluster old = state.cluster();
