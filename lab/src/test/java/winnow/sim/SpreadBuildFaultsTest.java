@@ -2,10 +2,14 @@ package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import winnow.base.row.Batch;
@@ -28,14 +32,21 @@ class SpreadBuildFaultsTest {
   /** Less than it takes to give up on a silent node. */
   private static final int PATIENCE_MILLIS = 15_000;
 
-  @Test
-  void othersTakeOverAndEachRowCountsOnce() {
+  private static ScaleRun withHistory(int runRows) {
     ScaleRun run =
         new ScaleRun(
             1,
             NODES,
-            Map.of("sim.memoryBytes", String.valueOf(64 << 20), "projection.runRows", "2048"));
+            Map.of(
+                "sim.memoryBytes",
+                String.valueOf(64 << 20),
+                "projection.runRows",
+                String.valueOf(runRows)));
     run.warmUp();
+    return run;
+  }
+
+  private static Projections.Entry keep(ScaleRun run, int slices) {
     KeptAggregate counts =
         new KeptAggregate(
             run.table().id(),
@@ -43,13 +54,36 @@ class SpreadBuildFaultsTest {
             List.of(),
             List.of(new Expr.Ref(1, Type.INT8)),
             List.of(Typing.aggregate("count")));
-    Projections.Entry projection = new Projections.Entry(1, new KeptLayout(1, counts, "UTC"), 2);
+    Projections.Entry projection =
+        new Projections.Entry(1, new KeptLayout(1, counts, "UTC"), slices);
     Map<Long, List<Projections.Entry>> all = Map.of(run.table().id(), List.of(projection));
     for (SimNode node : run.world.nodes()) {
       Services on = run.servicesOf(node);
+      ((CompositeMeterRegistry) node.host().meters()).add(new SimpleMeterRegistry());
       GroupServer.start(
           node.host(), node.ledger(), on.reads(), on.workspace(), () -> all, Stream::empty);
     }
+    return projection;
+  }
+
+  /** The nodes do not divide evenly among the slices, and some are keepers themselves. */
+  @Test
+  void everySliceGetsBuilders() {
+    ScaleRun run = withHistory(128);
+    List<MeterRegistry> firstKeepers =
+        GroupKeepers.of(run.state().cluster(), keep(run, 16))
+            .map(keepers -> run.world.member(keepers.getFirst()).host().meters())
+            .toList();
+    Predicate<MeterRegistry> hasSpread =
+        meters -> meters.counter("winnow.query.groups.steps", "kind", "spread").count() > 0;
+    run.world.runUntil(() -> firstKeepers.stream().allMatch(hasSpread), PATIENCE_MILLIS);
+    assertThat(firstKeepers).doesNotHaveDuplicates().allMatch(hasSpread);
+  }
+
+  @Test
+  void othersTakeOverAndEachRowCountsOnce() {
+    ScaleRun run = withHistory(2048);
+    Projections.Entry projection = keep(run, 2);
     List<Integer> keepers =
         GroupKeepers.of(run.state().cluster(), projection).flatMap(List::stream).toList();
     run.world.runUntil(() -> builders(run, keepers).size() >= 2, PATIENCE_MILLIS);

@@ -75,26 +75,31 @@ final class SpreadBuild {
       return null;
     }
     List<Integer> builders = buildersOf(keeper, slice, state.cluster());
-    return builders.size() > keeper.work().threadsFor(KeeperWork.Sort.BUILD)
-        ? new SpreadBuild(keeper, slice, builders)
-        : null;
+    int ownCores = Math.min(keeper.host().cores(), keeper.work().threadsFor(KeeperWork.Sort.BUILD));
+    return builders.size() > ownCores ? new SpreadBuild(keeper, slice, builders) : null;
   }
 
   private static boolean isFirstKeeper(Keeper keeper, KeptSlice slice) {
     return slice.keepers.indexOf(keeper.ledger().self()) == 0 && !slice.stack.isDropped();
   }
 
-  /** A projection's slices divide the nodes among them, and each projection starts elsewhere. */
+  /**
+   * A projection's slices divide the nodes among them, and each projection starts elsewhere. All
+   * get as many, even if they have to share some, since no reader is served before the last is
+   * done.
+   */
   private static List<Integer> buildersOf(Keeper keeper, KeptSlice slice, Cluster cluster) {
     Seating seating = Seating.of(cluster);
     List<Integer> workers =
         cluster.active().stream().map(Member::id).filter(id -> !seating.isSpared(id)).toList();
     int first = slice.layout.name().hashCode();
-    return IntStream.iterate(slice.slice, at -> at < workers.size(), at -> at + slice.slices)
-        .mapToObj(at -> workers.get(Math.floorMod((long) first + at, workers.size())))
+    int share = Math.ceilDiv(workers.size(), slice.slices);
+    long start = first + (long) slice.slice * workers.size() / slice.slices;
+    return IntStream.range(0, workers.size())
+        .mapToObj(at -> workers.get(Math.floorMod(start + at, workers.size())))
         .filter(node -> node != keeper.ledger().self())
         .filter(node -> Routes.seemsPrompt(cluster, keeper.host().network(), node))
-        .limit(MOST_INTERVALS)
+        .limit(Math.min(share, MOST_INTERVALS))
         .toList();
   }
 

@@ -105,7 +105,11 @@ public final class TopSearch {
     if (last != null && last.runs.equals(identities)) {
       return last.rows;
     }
-    TopFront front = last == null ? null : frontFor(layout, touched, key, last.front, execution);
+    boolean changes = last != null || !touched.getLast().isDurable();
+    TopFront front =
+        changes
+            ? frontFor(layout, touched, key, last == null ? null : last.front, execution)
+            : null;
     Batch rows = null;
     if (front != null && front.known() != null) {
       Search search = new Search(layout, runs, touched, query, execution);
