@@ -59,7 +59,13 @@ A group that has a log of such a writer, even an empty or a closed one, is passe
 | Stripe one feed over several groups at once | It alone would lower the load of the moment. But a feed's order across extents takes whole writes. Not built. |
 
 While a zone is down, no group is whole, and no writer left its own. A group now qualifies if most of its members are up, and a whole one is preferred.
-The gain of all this was not measured: it needs machines that are short of processor time one by one.
+The gain of moving the extents was not measured by itself.
+
+## On 200 machines
+
+One run of f3955352 gave 200 one-core machines the whole of the full size's rush, which their reports did not hold. In its worst 40 s the heaviest feed's node still took 254,700 rows a second, and was two thirds idle.
+Over the run, the median row was acknowledged 0.7 s after it was due, and the slowest 1% after over 7 s.
+That feed's slowest append took 6.3 s to be durable, while scans left some holders no idle time. So slow holders are the next limit: a writer leaves one only while the cluster is calm.
 
 ## What was not done
 
