@@ -24,6 +24,8 @@ import winnow.node.EmbeddedNode;
 @Timeout(120)
 class ClosedDaysTest {
   private static final int SLICES = 4;
+  private static final String VIEW =
+      "CREATE MATERIALIZED VIEW v AS SELECT at::date d, account, sum(n) FROM t GROUP BY 1, 2";
   private static final String SPARED =
       "SELECT sum(value)::bigint FROM sys.meters WHERE name = 'winnow.query.groups.steps' AND tags LIKE '%spared%'";
 
@@ -43,9 +45,7 @@ class ClosedDaysTest {
     while (number(db, "SELECT count(*) FROM sys.extents WHERE state = 'frozen'") < 9) {
       Pause.millis(50);
     }
-    execute(
-        db,
-        "CREATE MATERIALIZED VIEW v AS SELECT at::date d, account, sum(n) FROM t GROUP BY 1, 2");
+    execute(db, VIEW);
     long view = requireNonNull(node.ledger().state().catalog().views().get("v")).id();
     node.ledger().propose(new ProjectionCommand.SliceView(view, SLICES)).join();
     KeptViews.await(db, SLICES);
@@ -94,6 +94,31 @@ class ClosedDaysTest {
     for (int tries = 0; !isSpared(3); tries++) {
       assertThat(tries).isLessThan(100);
       insert(11, 100);
+    }
+  }
+
+  /**
+   * A new view has one slice. While unread it makes one run of both inserts, unless it steps
+   * between.
+   */
+  @Test
+  void aWatermarkInsideARunOfOtherDaysNeedsNoGap() throws SQLException {
+    boolean isSpared = false;
+    for (int tries = 0; !isSpared; tries++) {
+      assertThat(tries).isLessThan(20);
+      execute(db, "RESET winnow.as_of");
+      execute(db, "DROP MATERIALIZED VIEW v");
+      execute(db, VIEW);
+      KeptViews.await(db, 1);
+      insert(11, 7);
+      long between = number(db, "SELECT watermark()");
+      insert(11, 7);
+      while (number(db, "SELECT max(watermark) FROM sys.materialized_views") <= between) {
+        Pause.millis(50);
+      }
+      execute(db, "SET winnow.as_of = " + between);
+      isSpared = isSpared(1);
+      assertThat(isSpared(11)).isFalse();
     }
   }
 
