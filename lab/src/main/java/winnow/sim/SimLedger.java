@@ -97,7 +97,9 @@ final class SimLedger implements Ledger {
   private void fetch() {
     fetching = false;
     SimNode elected = consensus.leader();
-    if (elected == null || !consensus.serves(host.node())) {
+    // Only the leader finds an entry committed, so no cut can hide that from it.
+    boolean committedThem = elected == host.node() && leads();
+    if (elected == null || !(committedThem || consensus.serves(host.node()))) {
       return;
     }
     leader = elected.id();

@@ -1,0 +1,15 @@
+# A simulated leader could be cut off from its own commit
+
+**Found by** a developer (a model), when a change to the order of simulated tasks failed `TimesUnderFaultsTest.aLeaderWithAWrongClock…`.
+
+**How it showed.** A time gave watermark 433, although 435 had been committed 390 ms before it.
+
+**Cause.** The simulator's model of the ledger, and not the server. It lets any node apply an entry up to 100 ms late, and applied nothing on a node
+that could not reach a majority. The leader was cut off within such a delay, and so learnt of its own commit only after the cut, 600 ms later. It stamped the rise then.
+In Raft the leader is the one that finds an entry committed. Either it has, and applies the entry whatever its links do, or no node can read the entry yet.
+
+**Fix.** A simulated leader that is still in office applies what was committed, with the same delay, even while it is cut off. No test's seeds, faults or limits changed.
+
+**Left open.** A real leader that applies entries over 250 ms later than another voter, while its other threads run, might stamp a rise that much too late. This was not tried.
+
+**Test.** That one.
