@@ -258,18 +258,7 @@ final class HolderChoice {
   }
 
   private boolean trusts(int holder) {
-    return reaches(holder)
-        && !shuns(holder)
-        && !ledger.state().cluster().lags(holder)
-        && !isInDoubtfulZone(holder);
-  }
-
-  /** A replacement would as a rule come from the same zone, and cost the same wait again. */
-  private boolean isInDoubtfulZone(int holder) {
-    return shunned.size() > 1
-        && holder != ledger.self()
-        && host.patience().isLargeCluster()
-        && placement.inZoneOf(holder, shunned.keySet().stream().filter(this::shuns).toList()) > 1;
+    return reaches(holder) && !shuns(holder) && !ledger.state().cluster().lags(holder);
   }
 
   private boolean reaches(int holder) {
