@@ -40,7 +40,8 @@ class LateFeedsTest {
     zone.forEach(run.world.wires()::isolate);
     run.world.runFor(EVENT_MILLIS);
 
-    showsLateFeeds();
+    run.world.runFor(PROMISED_MILLIS);
+    assertThat(run.toAcknowledge.getMaxValue()).isLessThan(PROMISED_MILLIS);
   }
 
   private void holdTheMainJob() {

@@ -67,6 +67,12 @@ public interface Network {
   boolean suspects(int node);
 
   /**
+   * Says that a node is late with an answer that others have given. A large cluster's network then
+   * looks whether its whole zone is silent, and if so {@link #suspects} all of that.
+   */
+  default void doubt(int node) {}
+
+  /**
    * Whether a suspect has hung up or refused a link, as one whose process has ended does. A node
    * that is merely slow does neither.
    */

@@ -29,6 +29,9 @@ public final class LinkKeeper {
 
   private static final long TIMEOUT_MILLIS = 4000;
 
+  /** Two are tried in turn, and a lost zone takes one or two of these. */
+  private static final int STAND_INS = 4;
+
   record Knock(Lane lane) implements Request<Boolean> {}
 
   private record Link(int node, Lane lane) {}
@@ -98,7 +101,7 @@ public final class LinkKeeper {
     List<Integer> relays = seating.relayAndHeirOf(seating.rowOf(self));
     Set<Integer> peers = new LinkedHashSet<>(relays);
     if (seating.relayOf(self) != self) {
-      peers.addAll(Routes.standInsForRelay(seating, self).stream().limit(2).toList());
+      peers.addAll(Routes.standInsForRelay(seating, self).stream().limit(STAND_INS).toList());
     }
     if (seating.relayOf(self) == self || relays.contains(self)) {
       peers.addAll(voters);

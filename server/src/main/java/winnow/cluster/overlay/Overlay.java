@@ -54,6 +54,7 @@ public final class Overlay implements Network {
   private final Routes routes;
   private final Loop loop;
   private final Chains chains;
+  private final SilentZones silentZones;
   private final Handlers handlers = new Handlers();
 
   /**
@@ -65,8 +66,9 @@ public final class Overlay implements Network {
   private Overlay(Host host, Ledger ledger) {
     this.links = host.network();
     this.ledger = ledger;
-    this.routes = new Routes(host, ledger);
+    this.routes = new Routes(new Rewired(host, this), ledger);
     this.loop = host.loop("overlay");
+    this.silentZones = new SilentZones(host, ledger, loop);
     this.chains = new Chains(host, this, handlers, loop, ledger.self());
   }
 
@@ -81,6 +83,7 @@ public final class Overlay implements Network {
             Runnable::run,
             (last, ask) -> overlay.ask(last, ask.packet, ask.timeoutMillis));
     overlay.chains.start();
+    overlay.silentZones.start();
     LinkKeeper.start(host, ledger, overlay.loop);
     return new Rewired(host, overlay);
   }
@@ -187,7 +190,12 @@ public final class Overlay implements Network {
 
   @Override
   public boolean suspects(int node) {
-    return links.suspects(node);
+    return links.suspects(node) || silentZones.include(node);
+  }
+
+  @Override
+  public void doubt(int node) {
+    silentZones.doubt(node);
   }
 
   @Override

@@ -20,11 +20,10 @@ import winnow.base.host.Loop;
 import winnow.base.host.Request;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
-import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.rows.store.Absences;
+import winnow.cluster.overlay.Routes;
 import winnow.rows.store.FileId;
 import winnow.rows.store.HolderPlacement;
 import winnow.rows.store.LocalStore;
@@ -184,11 +183,10 @@ public final class Freezer {
    * waits until the feeds have caught up, and is spread over as long again.
    */
   private long restMillis(LedgerState state, Extent extent) {
-    Cluster cluster = state.cluster();
     boolean cutShort =
         host.patience().isLargeCluster()
-            && !extent.holders().stream().allMatch(cluster::isUp)
-            && Absences.isWidespread(cluster, cluster.missing().size());
+            && !extent.holders().stream()
+                .allMatch(id -> Routes.seemsUp(state.cluster(), host.network(), id));
     return cutShort ? OUTAGE_REST_MILLIS + Math.floorMod(scattered(extent), OUTAGE_REST_MILLIS) : 0;
   }
 

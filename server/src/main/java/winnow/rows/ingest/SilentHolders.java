@@ -17,9 +17,10 @@ import winnow.cluster.overlay.LinkKeeper;
  * nobody is blamed while all are slow. For the writer's loop.
  */
 final class SilentHolders {
-  /** These two are stretched by {@link Patience}. */
+  /** These three are stretched by {@link Patience}. */
   private static final long LATE_MILLIS = 100;
 
+  private static final long DOUBT_MILLIS = 25;
   private static final long ANSWER_MILLIS = 150;
 
   /** Among busy nodes some always take several times as long as most. */
@@ -55,6 +56,10 @@ final class SilentHolders {
       return List.of();
     }
     long usualMillis = answers[holders.size() / 2];
+    long doubtMillis = patience.awakeMillis() - patience.millis(DOUBT_MILLIS) - usualMillis;
+    holders.stream()
+        .filter(holder -> isOverdue(asked.get(holder), sentMillis, doubtMillis))
+        .forEach(host.network()::doubt);
     long dueMillis =
         patience.awakeMillis()
             - patience.millis(ANSWER_MILLIS)

@@ -58,6 +58,7 @@ final class RollCall {
     } else if (thirdMillis >= GAP_MILLIS + usualMillis) {
       witnesses.forEach(this::ask);
     }
+    delays.slowerThan(doubtMillis()).forEach(context.network()::doubt);
   }
 
   /** What to add to a wait between looks, since busy nodes have little time for questions. */
