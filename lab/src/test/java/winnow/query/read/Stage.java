@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 import winnow.base.host.Host;
@@ -75,6 +76,11 @@ final class Stage {
 
   /** Some nodes, by id, run something else in place of the read path. */
   Stage(long seed, int size, Map<Integer, Consumer<Host>> standIns) {
+    this(seed, size, standIns, UnaryOperator.identity());
+  }
+
+  /** The read path sees each host through a wrapper. */
+  Stage(long seed, int size, Map<Integer, Consumer<Host>> standIns, UnaryOperator<Host> wrapper) {
     random = new Random(seed);
     world =
         new World(
@@ -89,7 +95,7 @@ final class Stage {
                 reads.put(
                     self,
                     ReadService.start(
-                        host,
+                        wrapper.apply(host),
                         ledger,
                         storeOf(self),
                         keyShards,

@@ -65,6 +65,7 @@ final class Holder {
   private final SupersededSetFetcher superseded;
   private final Scheduler scans;
   private final Scheduler lookups;
+  private final Scheduler followers;
 
   private final SlowReads slowReads;
   private final Set<Turn> turns = ConcurrentHashMap.newKeySet();
@@ -103,6 +104,9 @@ final class Holder {
     int few = Math.clamp(host.cores() / CORES_PER_LOOKUP_THREAD, 1, MAX_DEFAULT_THREADS / 2);
     scans = new Scheduler(host, "scan", cores, threads);
     lookups = new Scheduler(host, "lookup", cores, () -> few);
+    followers = new Scheduler(host, "follow", cores, () -> few);
+    // A thread has the rank of the one that starts it, and requests come from lower ones.
+    followers.submit(WorkKind.OTHER, 0, () -> {});
     slowReads =
         new SlowReads(host::nowMillis, Math.max(1, scans.mostAside() / ASIDE_PER_SLOW_TURN));
     rows = new RowFetch(host, loop, ledger, store, this::fetchRow);
@@ -150,9 +154,25 @@ final class Holder {
     return new LocalScan(shared, ledger.state(), plan, fragment);
   }
 
+  /**
+   * A large cluster's new rows lie on the few holders of its heaviest feeds, where the steps of all
+   * projections meet too. A share of the scans' time is less there than a follower needs.
+   */
+  private Scheduler schedulerFor(ScanRequest request) {
+    if (request.isLookup()) {
+      return lookups;
+    }
+    return shared.host.patience().isLargeCluster()
+            && request.isShortTail()
+            && request.fragment().priority() != Priority.LOW
+            && request.follows()
+        ? followers
+        : scans;
+  }
+
   /** With an older state, the live sets would lack losers that the watermark covers. */
   private CompletableFuture<Page> answer(ScanRequest request) {
-    Scheduler scheduler = request.isLookup() ? lookups : scans;
+    Scheduler scheduler = schedulerFor(request);
     return ledger
         .await(
             state -> state.index() >= request.ledgerIndex(),
