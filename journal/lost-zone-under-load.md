@@ -39,7 +39,7 @@ Now it knocks at all holders of a late append, and compares their answers. With 
 
 **Before the marks,** everyone met the zone's nodes one by one. On the 60 machines, writers left one holder after 0.7 s, and the rule for zones gave them another of the same zone.
 A node now looks at a whole zone once one of its nodes is late, and tells its neighbours. With the model's late marks, the first, second and fourth seed went from 5.6, 4.6 and 4.7 s to 4.2, 3.9 and 3.6.
-That is what `LateFeedsTest` needed. **It has little to spare, and other seeds still miss:** of nine, five took 5.8 to 8.8 s. Two were traced earlier, and in the worse one the heaviest feed's node was over its limit before the cut.
+That is what `LateFeedsTest` needed. **It has little to spare, and other seeds still miss:** of nine, five took 5.8 to 8.8 s. They were not traced. In one that was, earlier, the heaviest feed's node was behind before the cut.
 Real marks come sooner than the model's, so real nodes gain less, except where a zone has under ten nodes or the leader is late.
 
 ## The return
@@ -60,7 +60,7 @@ A keeper that returns is the first of its slice at once, and computed all that i
 
 ## Costs, and what is left
 
-A node of 600 keeps about 200 links, and not 145. An extent that has lost a holder stays a log for 8 to 16 s longer, with one copy fewer in reach. A late append costs a knock at each holder, once a second at most.
+A node of 600 keeps about 200 links, and not 145. An extent that has lost a holder stays a log for 8 to 16 s longer, with fewer copies in reach. A late append costs a knock at each holder, once a second at most.
 A zone whose link stalls for half a second is gone round until it answers, which closes the extents that it holds. All of this decides only speed.
 
 - Reports still take 4 to 6 s in the simulator, whose calls do not fail when their node is marked down.

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
@@ -31,6 +33,7 @@ final class SilentZones {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(SilentZones.class);
   private static final int HINT_LEVEL = 4;
 
   /** Fewer might all be slow by chance. */
@@ -150,6 +153,7 @@ final class SilentZones {
               < patience.millis(ANSWER_MILLIS) + TIMES_THE_OTHERS * answers.get(most)) {
         loop.after(LOOK_MILLIS, this::weigh);
       } else {
+        LOG.info("No neighbour in zone {} answers, so this node goes round it", zone);
         silent.add(zone);
         tellNeighbours();
         loop.after(KNOCK_AGAIN_MILLIS, () -> awaitEnd(0));

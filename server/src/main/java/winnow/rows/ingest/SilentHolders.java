@@ -1,6 +1,8 @@
 package winnow.rows.ingest;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +46,7 @@ final class SilentHolders {
     if (host.nowMillis() - sentMillis < patience.millis(LATE_MILLIS)) {
       return List.of();
     }
-    Map<Integer, Knock> asked = new HashMap<>();
+    Map<Integer, Knock> asked = new LinkedHashMap<>();
     holders.forEach(holder -> asked.put(holder, knock(holder, sentMillis)));
     long[] answers =
         asked.values().stream()
@@ -57,22 +59,24 @@ final class SilentHolders {
     }
     long usualMillis = answers[holders.size() / 2];
     long doubtMillis = patience.awakeMillis() - patience.millis(DOUBT_MILLIS) - usualMillis;
-    holders.stream()
-        .filter(holder -> isOverdue(asked.get(holder), sentMillis, doubtMillis))
-        .forEach(host.network()::doubt);
+    overdue(asked, sentMillis, doubtMillis).forEach(host.network()::doubt);
     long dueMillis =
         patience.awakeMillis()
             - patience.millis(ANSWER_MILLIS)
             - Math.max(TIMES_THE_OTHERS * usualMillis, patience.strainMillis());
-    return holders.stream()
-        .filter(holder -> isOverdue(asked.get(holder), sentMillis, dueMillis))
-        .toList();
+    return overdue(asked, sentMillis, dueMillis);
   }
 
-  private static boolean isOverdue(Knock knock, long sinceMillis, long dueMillis) {
-    return !knock.tookMillis.isDone()
-        && knock.sentMillis >= sinceMillis
-        && knock.awakeMillis < dueMillis;
+  private static List<Integer> overdue(
+      Map<Integer, Knock> asked, long sinceMillis, long dueMillis) {
+    return List.copyOf(
+        Maps.filterValues(
+                asked,
+                knock ->
+                    !knock.tookMillis.isDone()
+                        && knock.sentMillis >= sinceMillis
+                        && knock.awakeMillis < dueMillis)
+            .keySet());
   }
 
   /**
