@@ -51,9 +51,9 @@ public final class LedgerReads {
   private static final long LARGE_GAP_MILLIS = 10;
 
   /** A poll that serves several other nodes waits this much longer for each. */
-  private static final long GAP_PER_ASKER_MILLIS = 3;
+  private static final long GAP_PER_ASKER_MILLIS = 2;
 
-  private static final long LONGEST_GAP_MILLIS = 30;
+  private static final long LONGEST_GAP_MILLIS = 20;
   private static final int POLLERS = 2;
 
   /** Attempts are frequent if they are on average less than this apart. */
