@@ -7,10 +7,13 @@ import winnow.base.host.Network;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Bookmark;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Replica;
+import winnow.cluster.overlay.Routes;
+import winnow.cluster.overlay.Seating;
 
 /** A simulated process's view of the {@link Consensus}: late, and stuck while it is cut off. */
 final class SimLedger implements Ledger {
@@ -100,10 +103,25 @@ final class SimLedger implements Ledger {
     // Only the leader finds an entry committed, so no cut can hide that from it.
     boolean committedThem = elected == host.node() && leads();
     if (elected == null || !(committedThem || consensus.serves(host.node()))) {
+      followRelay();
       return;
     }
     leader = elected.id();
-    long last = consensus.position();
+    advanceTo(consensus.position());
+  }
+
+  /** In a large cluster a relay passes on the entries that it has, with or without a leader. */
+  private void followRelay() {
+    Cluster cluster = replica.state().cluster();
+    if (cluster.active().size() > Routes.SMALL_MEMBERS) {
+      SimNode relay = consensus.machineOf(Seating.of(cluster).relayOf(self()));
+      if (relay != null && relay.isResponsive() && world.wires().connects(host.node(), relay)) {
+        advanceTo(relay.ledger().replica().position());
+      }
+    }
+  }
+
+  private void advanceTo(long last) {
     long next = replica.position() + 1;
     for (long i = last - next > SNAPSHOT_AFTER_ENTRIES ? last : next; i <= last; i++) {
       replica.install(consensus.stateAt(i), i);
