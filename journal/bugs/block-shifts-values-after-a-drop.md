@@ -9,4 +9,6 @@
 **Fix.** An `INSERT` or `COPY` without a list of columns gets `40001` if another connection has dropped a column before its last one, since the transaction's first read or its first rows for that table.
 Filling the old columns would have stored values in a dropped one after the drop was acknowledged.
 
-**Test.** `ChangedColumnsTest.aTransactionsValuesDoNotMove…`.
+Another tester (a model) found the same after a swap for a table with other columns. That gets `40001` too if the transaction has read the old table, unless the new one only adds columns.
+
+**Tests.** `ChangedColumnsTest.aTransactionsValuesDoNotMove…` and `norDoTheyInATable…`.

@@ -255,6 +255,37 @@ class ChangedColumnsTest {
   }
 
   @Test
+  void norDoTheyInATableThatHasTakenTheName() throws SQLException {
+    String swap =
+        "CREATE TABLE same (PRIMARY KEY (id)) AS SELECT %s FROM t; ALTER TABLE t RENAME TO %s; ALTER TABLE same RENAME TO t";
+    execute(db, "BEGIN; TABLE t");
+    execute(other, swap.formatted("*, 0 AS tax", "first"));
+    execute(db, "INSERT INTO t VALUES ('third', 'c', 3, 3, 3); COMMIT");
+
+    execute(db, "BEGIN; TABLE t; SAVEPOINT early");
+    execute(other, swap.formatted("note, ref, id, amount, tax", "second"));
+    assertRefused("INSERT INTO t VALUES ('', 'd', 4, 40, 4)", "40001", "replaced");
+    execute(db, "ROLLBACK TO early; INSERT INTO t (id, amount) VALUES (4, 4); COMMIT");
+
+    assertThat(rows(db, "SELECT amount FROM t WHERE id > 2 ORDER BY id"))
+        .containsExactly("3.00", "4.00");
+    execute(db, "DROP TABLE first, second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE ref = code",
+        "WHERE ref = 'a'::char(2)",
+        "JOIN (SELECT code AS other FROM t) x ON ref = other"
+      })
+  void aVarcharThatAViewComparesWithACharDoesNotBecomeText(String test) throws SQLException {
+    execute(db, "CREATE VIEW v AS SELECT id FROM t " + test);
+    assertRefused("ALTER TABLE t ALTER ref TYPE text", "0A000", "could give other answers");
+    execute(db, "ALTER TABLE t ALTER ref TYPE varchar(20)");
+  }
+
+  @Test
   void norDoTheyBeforeTheClustersFirstRow(@TempDir Path dir) throws Exception {
     try (EmbeddedNode empty = EmbeddedNode.start(dir);
         Connection block = empty.connect(0);

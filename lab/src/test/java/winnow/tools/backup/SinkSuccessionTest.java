@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -79,6 +80,9 @@ class SinkSuccessionTest {
         "DROP SINK s |" + COPY + "| DROP TABLE t | ALTER TABLE next RENAME TO t",
         EMPTY + "| INSERT INTO next SELECT id FROM raw.t ORDER BY _seq |" + SWAP,
         EMPTY + "|" + SWAP + "| DROP SINK s | INSERT INTO t TABLE old",
+        EMPTY + "| SET winnow.atomic = off | INSERT INTO next TABLE t; TABLE next;" + SWAP,
+        COPY + "|" + SWAP + "| INSERT INTO t SELECT id + 1 FROM t",
+        COPY + " GROUP BY id |" + SWAP,
         COPY + " WHERE id = 1 |" + SWAP + "| INSERT INTO t TABLE old",
         COPY
             + " WHERE id = 1 | BEGIN; SAVEPOINT a; INSERT INTO next TABLE t; ROLLBACK TO a;"
@@ -102,6 +106,8 @@ class SinkSuccessionTest {
         EMPTY + "| INSERT INTO next VALUES (1), (3) |" + SWAP,
         EMPTY + "|" + SWAP + "| INSERT INTO t VALUES (3) | DROP SINK s | INSERT INTO t TABLE old",
         EMPTY + "| INSERT INTO next TABLE t UNION SELECT 3 |" + SWAP,
+        EMPTY + "|" + SWAP + "| INSERT INTO t SELECT sum(id) FROM old",
+        EMPTY + "|" + SWAP + "| INSERT INTO t SELECT id + 2 FROM old",
         COPY + "| DROP TABLE t | CREATE TABLE t (id int PRIMARY KEY) | INSERT INTO t TABLE next"
       })
   void itStopsWhereNoNumberPartsCopiesFromOtherRows(String swap) throws Exception {
@@ -156,6 +162,59 @@ class SinkSuccessionTest {
     run("CREATE TABLE staging (PRIMARY KEY (id)) AS SELECT 3 AS id | INSERT INTO t TABLE staging");
 
     assertThat(create("")).isEmpty();
+    assertThat(written()).containsExactly("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowsOfTheTableBeforeTheLastAreNotWrittenAgain(boolean dropsTheLast) throws Exception {
+    run(COPY + " WHERE id = 1;" + SWAP);
+    assertThat(create("")).isEmpty();
+    run(COPY + "|" + (dropsTheLast ? DROP_SWAP : SWAP.replace("old", "staging")));
+    run("INSERT INTO t TABLE old");
+
+    assertThat(create("")).contains("nothing shows which rows");
+
+    assertThat(written()).containsExactly("1", "2");
+  }
+
+  @Test
+  void itGoesOnAfterEachOfSeveralSwaps() throws Exception {
+    for (int id = 3; id < 6; id++) {
+      run(COPY + "|" + DROP_SWAP + "| INSERT INTO t VALUES (" + id + ")");
+      assertThat(create("")).isEmpty();
+    }
+
+    assertThat(written()).containsExactly("1", "2", "3", "4", "5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesCountAfterTheyHaveExpired(boolean fedEarly) throws Exception {
+    run(COPY);
+    long end = number(db, "SELECT watermark()");
+    String feed = "INSERT INTO %s VALUES (3), (4)";
+    run(fedEarly ? feed.formatted("next") + "|" + SWAP : SWAP + "|" + feed.formatted("t"));
+    run("ALTER TABLE t EXPIRE BEFORE " + end);
+
+    if (fedEarly) {
+      assertThat(create("")).contains("other rows than copies");
+    } else {
+      assertThat(create("")).isEmpty();
+      assertThat(written()).containsExactly("1", "2", "3", "4");
+    }
+  }
+
+  @Test
+  void newRowsMayBeComparedWithTheOldTable() throws Exception {
+    run(COPY + "|" + SWAP + "| CREATE TABLE staging (PRIMARY KEY (id)) AS SELECT 3 AS id");
+    assertThat(create("")).isEmpty();
+    String insert = "INSERT INTO t TABLE staging EXCEPT TABLE old";
+
+    KnownBug.shows("twice", () -> run(insert));
+
+    run("SET winnow.check_copies = off |" + insert);
+    assertThat(outcome()).isEmpty();
     assertThat(written()).containsExactly("1", "2", "3");
   }
 

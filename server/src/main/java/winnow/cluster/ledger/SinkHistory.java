@@ -88,14 +88,22 @@ public final class SinkHistory {
     if (catalog.properties().containsKey(of(table) + "had")) {
       origins.add(table);
     }
-    String prefix = of(table) + "from/";
-    for (String name : catalog.properties(prefix).keySet()) {
-      long source = Long.parseLong(name.substring(prefix.length(), name.lastIndexOf('/')));
+    for (long source : sourcesOf(catalog, table)) {
       if (!hasGoneOnAfter(catalog, table, source)) {
         origins.add(source);
       }
     }
     return origins;
+  }
+
+  /** The tables of which this one has a {@link Copy}. */
+  public static Set<Long> sourcesOf(Catalog catalog, long table) {
+    Set<Long> sources = new TreeSet<>();
+    String prefix = of(table) + "from/";
+    for (String name : catalog.properties(prefix).keySet()) {
+      sources.add(Long.parseLong(name.substring(prefix.length(), name.lastIndexOf('/'))));
+    }
+    return sources;
   }
 
   public static List<Copy> copies(Catalog catalog, long table, long source) {
@@ -110,13 +118,19 @@ public final class SinkHistory {
     return new CatalogCommand.SetProperty(of(table) + "after/" + source, "");
   }
 
-  public static boolean hasGoneOnAfter(Catalog catalog, long table, long source) {
+  private static boolean hasGoneOnAfter(Catalog catalog, long table, long source) {
     return catalog.properties().containsKey(of(table) + "after/" + source);
   }
 
-  /** Whether a sink of the table has gone on in the target of any other. */
-  public static boolean hasGoneOn(Catalog catalog, long table) {
-    return !catalog.properties(of(table) + "after/").isEmpty();
+  /**
+   * Whether a sink of the table may have taken over a target with the source's rows, directly or
+   * through other tables that had this name. Of a dropped table that is no longer known.
+   */
+  public static boolean mayHaveInherited(Catalog catalog, long table, String name, long source) {
+    boolean mayHaveGoneOn =
+        catalog.table(table) == null || !catalog.properties(of(table) + "after/").isEmpty();
+    return hasGoneOnAfter(catalog, table, source)
+        || (mayHaveGoneOn && catalog.objects().past().names().hasMeant(name, source));
   }
 
   /** A number, at most the watermark, below which lie all of a table's rows below the watermark. */

@@ -54,10 +54,14 @@ public final class Writes {
 
   /**
    * For a statement that names no columns. Its values would move up if another connection has
-   * dropped a column that the transaction has had, in a read or in an earlier write.
+   * dropped a column that the transaction has had, in a read or in an earlier write, or has swapped
+   * the table.
    */
   private static void requireSamePlaces(Transaction transaction, Target target) {
     Table table = target.table();
+    if (transaction.hasReadOtherColumns(table)) {
+      throw Conflicts.conflict("\"" + table.name() + "\" has been replaced since it was read");
+    }
     for (int at = 0; at < target.position(target.width() - 1); at++) {
       Field field = table.fields().get(at);
       if (field.isDropped() && transaction.hasLostColumn(table.id(), at)) {

@@ -10,6 +10,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.SinkHistory;
 import winnow.cluster.ledger.SinkHistory.Copy;
 import winnow.cluster.ledger.StoredSink;
+import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.PastNames;
 import winnow.door.sink.SinkOutlet.Impasse;
 import winnow.door.sink.SinkOutlet.Mark;
@@ -71,8 +72,16 @@ record InheritedTarget(
     return settings.resumes() ? least : given;
   }
 
+  /** The target may also have rows of still earlier tables, but nothing tells which. */
   private List<Copy> copies(LedgerState state) {
-    return SinkHistory.copies(state.catalog(), settings.table(), found.table());
+    Catalog catalog = state.catalog();
+    for (long other : SinkHistory.sourcesOf(catalog, settings.table())) {
+      if (other != found.table()
+          && SinkHistory.mayHaveInherited(catalog, found.table(), settings.tableName(), other)) {
+        return List.of(Copy.UNKNOWN);
+      }
+    }
+    return SinkHistory.copies(catalog, settings.table(), found.table());
   }
 
   private Impasse stop(String reason) {

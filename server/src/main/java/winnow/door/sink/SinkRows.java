@@ -16,7 +16,7 @@ public record SinkRows(Table table, long end, Batches batches) implements AutoCl
     /** At most about so many, and none from {@code upTo} on, which must be covered. */
     SinkRows read(long table, long from, long upTo, long mostRows, boolean inOrder);
 
-    /** How many rows the table has below a watermark, with those that lost. */
+    /** How many rows the table has got below a watermark, with those that lost or expired. */
     long rawRowsBelow(long table, long watermark);
   }
 

@@ -62,7 +62,12 @@ final class WinnerReader implements SinkRows.Source {
   public long rawRowsBelow(long id, long watermark) {
     LedgerState state = node.ledger().state();
     String name = Identifiers.quote(CatalogCommand.find(state, id).name());
-    return number(state, "SELECT count(*) FROM raw." + name + range(0, watermark));
+    ExpiryBound floor = state.catalog().floorOf(id);
+    if (floor.since() > state.watermark()) {
+      throw new WinnowException(SqlState.UNAVAILABLE, "rows of its table are expiring");
+    }
+    return floor.expired().rows()
+        + number(state, "SELECT count(*) FROM raw." + name + range(0, watermark));
   }
 
   private long end(LedgerState state, Table table, long from, long mostRows) {

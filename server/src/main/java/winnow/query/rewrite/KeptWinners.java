@@ -17,9 +17,9 @@ import winnow.query.plan.SortKey;
  *
  * @param replays whether it gives one table's raw rows in their order. That keeps the winners only
  *     if the target has the rows before the query's {@link TableTail}.
- * @param fromOneScan whether each of its rows is made of rows of a single scan
+ * @param copiesRows whether each of its rows is one row of a single scan, and keeps that one's key
  */
-public record KeptWinners(Set<Long> tables, boolean replays, boolean fromOneScan) {
+public record KeptWinners(Set<Long> tables, boolean replays, boolean copiesRows) {
   public static final KeptWinners NONE = new KeptWinners(Set.of(), false, false);
 
   /** Stands for an output that is not simply one of the input's columns. */
@@ -47,19 +47,24 @@ public record KeptWinners(Set<Long> tables, boolean replays, boolean fromOneScan
             .filter(table -> !withOthers.contains(table))
             .collect(Collectors.toUnmodifiableSet()),
         false,
-        isFromOneScan(plan));
+        copiesRows(plan, keys));
   }
 
-  /** Whether it keeps this table's winners, and gives no row that is not made of them. */
+  /** Whether it keeps this table's winners, and gives no row that is not a copy of one. */
   public boolean hasOnlyRowsOf(long table) {
-    return fromOneScan && tables.contains(table);
+    return copiesRows && tables.contains(table);
   }
 
-  private static boolean isFromOneScan(Plan plan) {
+  private static boolean copiesRows(Plan plan, Set<Integer> keys) {
     return switch (plan) {
-      case Plan.Scan _ -> true;
-      case Plan.Expand _ -> false;
-      default -> plan.children().size() == 1 && isFromOneScan(plan.children().getFirst());
+      case Plan.Scan scan -> stored(scan, keys).containsAll(scan.key());
+      case Plan.Project project -> copiesRows(project.input(), inputs(project.outputs(), keys));
+      case Plan.Filter _, Plan.Sort _, Plan.Limit _, Plan.Shared _, Plan.Window _ -> {
+        Plan input = plan.children().getFirst();
+        yield copiesRows(input, part(keys, 0, input));
+      }
+      case Plan.Aggregate groups -> copiesRows(groups.input(), grouped(groups, keys));
+      default -> false;
     };
   }
 
@@ -112,11 +117,13 @@ public record KeptWinners(Set<Long> tables, boolean replays, boolean fromOneScan
 
   /** Whether those of the columns that are its keys tell the input's rows apart already. */
   private static boolean hasOneRowEach(Plan.Aggregate groups, Set<Integer> columns) {
+    return !groups.phase().takesStates() && isUnique(groups.input(), grouped(groups, columns));
+  }
+
+  /** The input's columns that are its keys at these places. */
+  private static Set<Integer> grouped(Plan.Aggregate groups, Set<Integer> places) {
     List<Expr> keys = groups.keys();
-    return !groups.phase().takesStates()
-        && isUnique(
-            groups.input(),
-            columns(columns.stream().filter(at -> at >= 0 && at < keys.size()).map(keys::get)));
+    return columns(places.stream().filter(at -> at >= 0 && at < keys.size()).map(keys::get));
   }
 
   private static boolean isUniqueJoin(Plan.Join join, Set<Integer> columns) {

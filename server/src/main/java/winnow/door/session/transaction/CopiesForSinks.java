@@ -1,8 +1,10 @@
 package winnow.door.session.transaction;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.pcollections.HashTreePMap;
@@ -36,7 +38,9 @@ record CopiesForSinks(PMap<CopiesForSinks.Pair, Copy> copies) {
   CopiesForSinks after(
       Table target, QueryEngine.Prepared query, long rows, long watermark, LedgerState state) {
     PMap<Pair, Copy> all = copies;
-    for (long read : rows == 0 ? List.<Long>of() : query.tables()) {
+    // A table's own rows lose in it, so what wins of them is new.
+    Set<Long> others = Sets.difference(query.tables(), Set.of(target.id()));
+    for (long read : rows == 0 ? Set.<Long>of() : others) {
       for (long origin : SinkHistory.originsOf(state.catalog(), read)) {
         Pair pair = new Pair(target.id(), origin);
         Copy before = all.getOrDefault(pair, new Copy(0, 0, 0));
@@ -111,14 +115,12 @@ record CopiesForSinks(PMap<CopiesForSinks.Pair, Copy> copies) {
   private static void requireNoSink(Catalog real, Catalog seen, Pair pair) {
     Table table = seen.table(pair.table);
     if (table != null
-        && (SinkHistory.hasGoneOnAfter(real, pair.table, pair.source)
-            || (SinkHistory.hasGoneOn(real, pair.table)
-                && real.objects().past().names().hasMeant(table.name(), pair.source)))) {
+        && SinkHistory.mayHaveInherited(real, pair.table, table.name(), pair.source)) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
-          "these rows would reach the target of a sink of \"%s\" twice, since it has them from the table that they are copied from"
+          "these rows could reach the target of a sink of \"%s\" twice, since they come from an earlier table whose rows it has"
               .formatted(table.name()),
-          "Stop the feeds, let the sink write all rows, and drop it. Then copy with SET winnow.check_copies = off, and create it with start latest.");
+          "SET winnow.check_copies = off lets them pass. If the target has them, first stop the feeds, let the sink write all rows and drop it, and create it with start latest afterwards.");
     }
   }
 

@@ -1,6 +1,7 @@
 package winnow.door.session.transaction;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -136,6 +137,26 @@ public final class Transaction {
         || (rows != null
             && rows.writtenTables().stream()
                 .anyMatch(earlier -> earlier.id() == table && isInUse(earlier, position)));
+  }
+
+  /** Whether another table has had this one's name, and other columns, when it read that. */
+  public boolean hasReadOtherColumns(Table table) {
+    Catalog real = node.ledger().state().catalog();
+    for (Map.Entry<Long, Long> read : copied.read().entrySet()) {
+      if (read.getKey() != table.id()
+          && read.getValue() < PastNames.namedSince(real, table.name())
+          && real.objects().past().names().hasMeant(table.name(), read.getKey())) {
+        Table earlier = real.table(read.getKey());
+        if (earlier == null || Collections.indexOfSubList(names(table), names(earlier)) != 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static List<String> names(Table table) {
+    return table.visible().fields().stream().map(Field::name).toList();
   }
 
   private static boolean isInUse(Table table, int position) {
@@ -610,6 +631,8 @@ public final class Transaction {
       Commit commit = new Commit(node, changes, rows, writer, session.variables().atomic());
       LongSupplier run = () -> commit.run(status != TransactionStatus.IDLE);
       readAtLeast(copied.forSinks().around(node, changes, session.variables().checksCopies(), run));
+      // An implicit transaction may store again, and a copy must count once.
+      copied = copied.with(copied.added(), CopiesForSinks.NONE);
     } catch (WinnowException failure) {
       if (failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
         node.backends().locks().noteUnanswered(session.id(), writer.unanswered());
