@@ -29,7 +29,7 @@ So it costs more processor time than it saves, and pays only by spending it whil
 more afterwards, which is heap that real load would have touched anyway. The small nodes got through 19,000 rows, just short of
 the first segment, so the rehearsal now freezes at 8,000.
 
-The budget was later raised to 40 s, and the cipher of TLS added. [overload.md](overload.md#on-600-one-core-machines) has what that gave.
+The budget was later raised to 40 s, and the cipher of TLS added. [overload.md](overload.md#on-600-one-core-machines) has what that gave. The cipher was [taken out again](cold-nodes-on-one-core.md#the-rehearsal).
 
 ## In a small cluster
 

@@ -53,10 +53,28 @@ Reports still get their projections. The case of 10,000 segments ran once each, 
 | Before | 25 | 205 | 2.1 |
 | After | 27 | 182 | 1.4 |
 
-## What is left
+## The worst lag
 
-**The worst lag is not mended.** A tester (a model) ran the same command three times in turn with c6ed313f, on four cores of a busy machine. The poll's median was 8.1, 1.0 and 0.8 s against 1.4, 4.0 and 1.1, and its worst 31, 28 and 14 s against 13, 15 and 11.
-It strikes in the first 45 s of cold nodes. Without reports the worst was 2.5 s. By the code, a follower is one kind among all reports and builds, and each slow poll leaves the next more rows. `FairQueueTest.aFollowerKeeps…` shows only that share.
+A tester (a model) ran the same command three times in turn with c6ed313f, on four cores of a busy machine. The poll's worst wait was still 31, 28 and 14 s against 13, 15 and 11, in the first 45 s of cold nodes. Without reports it was 2.5 s.
+A follower was one kind among all reports and builds, and each slow poll leaves the next more rows.
+
+**Now a priority's followers have a level of their own in the holders' queue, with that priority's weight.** Reports keep half, however many follow. A follower is a query with a lower bound on `_seq`. The cache's and the projections' reads of new rows are not.
+`FairQueueTest` counts both shares, and `ProjectionPriorityTest` shows who is one.
+
+| Acknowledged to readable at worst, s, on four quieter cores | Runs in turn |
+|---|---|
+| c6ed313f | 5.9, 3.2, 3.4 |
+| Before | 8.4 |
+| After | 2.0, 1.0, 2.5 |
+
+The first runs took 45 s, and the others 60. The last two of this build also had other work on projections.
+
+That was not enough on 200 machines that reports overloaded: the poll lagged by 12 to 19 s while look-ups took 50 ms. Six holders had 48 to 69 reads under way, where the median had none.
+A busy thread of the scans' rank got 7% of such a core. By estimate three polls of the heaviest feed need as much, and beside the projections' steps a follower's share is a tenth.
+So **in a large cluster, a follower's reads of up to 2 million rows have threads of their own.** The first has the rank of the links. Any role's followers can thus take a thread's share from high priority, so those of low priority are left out.
+`FollowerThreadsTest` stalls the scans' threads. The gain was reasoned: three pinned nodes had a worst wait under 0.5 s with and without it.
+
+## What is left
 
 **R1 is still slower than in 0.7.0 on cores so overloaded.** Its scan gives way while its projection is made. Then all three keepers are raced, and each catches up by itself, so the holders read the new rows three times. The cache read them once.
 `TicketTest.aReportThatGivesWayWaitsForNoOtherReport` shows one part of the wait: all reports that give way on a node share one turn, whatever their kinds. No test shows the figure, which needs real overload.
