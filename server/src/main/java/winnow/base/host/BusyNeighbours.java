@@ -2,8 +2,8 @@ package winnow.base.host;
 
 /**
  * Finds that other programs fill the cores, since {@link LongWorkers} give way to those too. One
- * that then holds a lock, or is awaited by the JVM, stops the whole node meanwhile, and with it the
- * thread that would bring it back. The node's own load is no such danger, since it stops too.
+ * that then holds a lock, or is awaited by the JVM, stops the whole node for seconds, and with it
+ * the thread that would bring it back. The node's own load is no such danger, since it stops too.
  */
 final class BusyNeighbours {
   private static final long LEAST_REST_MILLIS = 4_000;

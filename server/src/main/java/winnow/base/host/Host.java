@@ -21,9 +21,7 @@ public interface Host {
     return loop(name);
   }
 
-  /**
-   * Notes that a feed awaits this node's short tasks, and has many rows or will send again at once.
-   */
+  /** Notes that a feed awaits this node's short tasks, and will send again at once. */
   default void hurry() {}
 
   /** Monotonic time, from an arbitrary start. */

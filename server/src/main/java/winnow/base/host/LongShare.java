@@ -8,8 +8,8 @@ package winnow.base.host;
 final class LongShare {
   private static final double PART_OF_CORES = 0.5;
 
-  /** Even as an equal, a thread on busy cores waits for about as long as it runs. */
-  private static final double CORES_PER_THREAD = 1.0 / 3;
+  /** Less than one, or a lone thread that is interrupted now and then would always be behind. */
+  private static final double CORES_PER_THREAD = 0.7;
 
   /** They may be behind, or ahead, by what is their right in this time. */
   private static final long SLACK_MILLIS = 300;

@@ -8,8 +8,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets short tasks go ahead of {@link LongWorkers} while a feed's rate depends on them. A statement
  * passes some 25 threads in a row. On full cores each of those would wait behind a scan or the
- * compiler, for several times as long as it then runs. A large cluster has {@link ThreadRanks}
- * instead. See journal/giving-way.md.
+ * compiler, for several times as long as it then runs. See journal/eager-feeds.md.
  */
 public final class RightOfWay {
   private static final Logger LOG = LoggerFactory.getLogger(RightOfWay.class);
@@ -67,7 +66,7 @@ public final class RightOfWay {
     lookedMillis = now;
     hurry = FADING * hurry + host.takeHurry();
     gaveWayMillis.increment(givingWay ? (double) millis : 0);
-    if (hurry >= LEAST_HURRY && !host.patience().isLargeCluster()) {
+    if (hurry >= LEAST_HURRY) {
       LongWorkers.Use use = workers.look();
       double cores = ownCores.getAsDouble();
       boolean hasShare = share.mayGiveWay(use, millis, cores);

@@ -39,7 +39,7 @@ public enum Setting {
    * because other programs that fill the cores can then stop the node for seconds. Turn it on where
    * the node has its cores to itself. See journal/eager-feeds.md.
    */
-  INGEST_RIGHT_OF_WAY("ingest.rightOfWay", 1),
+  INGEST_RIGHT_OF_WAY("ingest.rightOfWay", 0),
 
   INGEST_SLOW_MILLIS("ingest.slowMillis", 400),
   INGEST_TIMEOUT_MILLIS("ingest.timeoutMillis", 8_000),

@@ -35,10 +35,6 @@ final class Shard {
   private static final int MAX_BATCH_ROUNDS = 256;
   private static final long MAX_BATCH_ROWS = 1 << 15;
   private static final long SMALL_BATCH_ROWS = 512;
-
-  /** With more in a batch, some feed is likely to be as fast as its answers let it be. */
-  private static final long HEAVY_BATCH_ROWS = 16_384;
-
   private static final long RETRY_MILLIS = 200;
   private static final long CAUGHT_UP_MILLIS = 500;
   private static final long LEARNED_MILLIS = 2000;
@@ -298,9 +294,6 @@ final class Shard {
     }
     if (!batch.isEmpty()) {
       boolean small = rows <= SMALL_BATCH_ROWS && !Pace.isLarge(state.cluster());
-      if (rows > HEAVY_BATCH_ROWS) {
-        context.host().hurry();
-      }
       work(index, small, open -> judge(open, batch));
     } else if (next < state.watermark() && !isExpected(state, head)) {
       fetch(state, index);

@@ -10,8 +10,8 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class LongWorkersTest {
-  private static final int USUAL = 0;
-  private static final int LOWERED = 10;
+  private static final int OTHER = 0;
+  private static final int IDLE = 5;
 
   @Test
   void onlyLongWorkersGiveWayAndTheyComeBack() throws Exception {
@@ -20,41 +20,23 @@ class LongWorkersTest {
     try (ExecutorService scan = thread("scan-0");
         ExecutorService link = thread("link-0");
         ExecutorService child = thread("log-0")) {
-      assertThat(niceOf(scan)).isEqualTo(USUAL);
-      assertThat(niceOf(link)).isEqualTo(USUAL);
+      assertThat(policyOf(scan)).isEqualTo(OTHER);
+      assertThat(policyOf(link)).isEqualTo(OTHER);
       try {
         var _ = workers.look();
         workers.giveWay(true);
-        assertThat(niceOf(scan)).isEqualTo(LOWERED);
-        assertThat(niceOf(link)).isEqualTo(USUAL);
+        assertThat(policyOf(scan)).isEqualTo(IDLE);
+        assertThat(policyOf(link)).isEqualTo(OTHER);
 
-        assertThat(scan.submit(() -> niceOf(child)).get()).isEqualTo(LOWERED);
+        assertThat(scan.submit(() -> policyOf(child)).get()).isEqualTo(IDLE);
         var _ = workers.look();
         workers.giveWay(true);
-        assertThat(niceOf(child)).isEqualTo(USUAL);
+        assertThat(policyOf(child)).isEqualTo(OTHER);
       } finally {
         var _ = workers.look();
         workers.giveWay(false);
       }
-      assertThat(niceOf(scan)).isEqualTo(USUAL);
-    }
-  }
-
-  @Test
-  void aRankFromElsewhereStays() throws Exception {
-    assumeTrue(LongWorkers.canGiveWay().join(), "this process may not take a rank back");
-    LongWorkers workers = new LongWorkers();
-    try (ExecutorService scan = thread("scan-0")) {
-      Path self = scan.submit(() -> Path.of("/proc/thread-self").toRealPath()).get();
-      int rank = 3;
-      String id = self.getFileName().toString();
-      assertThat(new ProcessBuilder("renice", "" + rank, "-p", id).start().waitFor()).isZero();
-
-      for (boolean wanted : new boolean[] {true, false}) {
-        var _ = workers.look();
-        workers.giveWay(wanted);
-        assertThat(niceOf(scan)).isEqualTo(rank);
-      }
+      assertThat(policyOf(scan)).isEqualTo(OTHER);
     }
   }
 
@@ -62,8 +44,8 @@ class LongWorkersTest {
     return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
   }
 
-  private static int niceOf(ExecutorService thread) throws Exception {
+  private static int policyOf(ExecutorService thread) throws Exception {
     String stat = thread.submit(() -> Files.readString(Path.of("/proc/thread-self/stat"))).get();
-    return Integer.parseInt(stat.split(" ", -1)[18]);
+    return Integer.parseInt(stat.split(" ", -1)[40]);
   }
 }
