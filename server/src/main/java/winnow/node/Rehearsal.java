@@ -105,17 +105,17 @@ public final class Rehearsal {
     if (hasLedger) {
       return;
     } else if (waitedMillis >= LEDGER_MILLIS) {
-      begin(true);
+      begin(true, true);
       return;
     }
     long countedMillis = host.patience().isLargeCluster() ? WATCH_MILLIS : 0;
     loop.after(WATCH_MILLIS, () -> awaitVoters(loop, waitedMillis + countedMillis));
   }
 
-  private void begin(boolean atOnce) {
+  private void begin(boolean atOnce, boolean large) {
     if (!begun.getAndSet(true)) {
       running = true;
-      Thread.ofPlatform().name(NAME).daemon().start(() -> rehearseAndClear(atOnce));
+      Thread.ofPlatform().name(NAME).daemon().start(() -> rehearseAndClear(atOnce, large));
     }
   }
 
@@ -144,7 +144,7 @@ public final class Rehearsal {
         ended.complete("rows waited for their verdicts");
       }
     } else if (!routes.isDirect() || hasCoresToSpare()) {
-      begin(numbered == 0);
+      begin(numbered == 0, !routes.isDirect());
     }
     if (!ended.isDone()) {
       loop.after(WATCH_MILLIS, () -> watch(loop, ledger, routes, numbered));
@@ -155,13 +155,12 @@ public final class Rehearsal {
     return OPTIMISES && host.cores() >= SPARE_CORES;
   }
 
-  private void rehearseAndClear(boolean atOnce) {
+  private void rehearseAndClear(boolean atOnce, boolean large) {
     try {
       // A node that has restarted into a busy cluster finds that out first.
       Thread.sleep(atOnce ? Duration.ZERO : QUIET);
       if (!ended.isDone()) {
-
-        long keys = rehearse(BUDGET);
+        long keys = rehearse(BUDGET, large);
         LOG.info("Rehearsed with {} rows, until {}", keys, ended.join());
       }
     } catch (RuntimeException | InterruptedException failure) {
@@ -195,14 +194,18 @@ public final class Rehearsal {
   }
 
   /** Goes on until the whole process has used so much processor time, and returns its rows. */
-  long rehearse(Duration budget) {
+  long rehearse(Duration budget, boolean large) {
     Duration until = processorTime().plus(budget);
-    try (ScratchCluster cluster = new ScratchCluster(host, bug -> ended.complete(bug.toString()));
+    try (ScratchCluster cluster =
+            new ScratchCluster(host, large, bug -> ended.complete(bug.toString()));
         Session session = cluster.start().open(LOGIN, Map.of(), _ -> {})) {
       var _ = ended.thenRun(session::cancel);
       Drill drill = new Drill(session);
       while (!ended.isDone()) {
         drill.step();
+        if (!large) {
+          drill.smallStatements();
+        }
         if (drill.keys() >= MAX_KEYS || processorTime().compareTo(until) >= 0) {
           ended.complete("its budget was spent");
         }

@@ -36,8 +36,11 @@ final class ScratchCluster implements AutoCloseable {
   private static final int MEMBERS = 2;
   private static final long MEMBER_BYTES = 32 << 20;
 
-  /** Freezes early, and takes the ways of a large cluster. */
-  private static final Settings SETTINGS =
+  /** It freezes early. */
+  private static final Settings SMALL_WAYS =
+      new Settings(Map.of("extent.rows", "8000", "order.paceMillis", "2"));
+
+  private static final Settings LARGE_WAYS =
       new Settings(
           Map.of(
               "extent.rows", "8000",
@@ -50,7 +53,7 @@ final class ScratchCluster implements AutoCloseable {
       Machine machine, Disk disk, DiskRoom room, Network network, MeterRegistry meters)
       implements Host {
     SmallHost(Machine machine, Disk disk, Network network, MeterRegistry meters) {
-      this(machine, disk, DiskRoom.of(disk, SETTINGS), network, meters);
+      this(machine, disk, DiskRoom.of(disk, machine.settings()), network, meters);
     }
 
     @Override
@@ -75,7 +78,7 @@ final class ScratchCluster implements AutoCloseable {
 
     @Override
     public Settings settings() {
-      return SETTINGS;
+      return machine.settings();
     }
 
     @Override
@@ -94,10 +97,14 @@ final class ScratchCluster implements AutoCloseable {
   private final Loop wire;
   private final List<ScratchDisk> disks = new ArrayList<>();
 
-  ScratchCluster(Host real, Consumer<Throwable> onBrokenInvariant) {
+  /**
+   * @param large whether it takes the ways of a large cluster
+   */
+  ScratchCluster(Host real, boolean large, Consumer<Throwable> onBrokenInvariant) {
+    Settings settings = large ? LARGE_WAYS : SMALL_WAYS;
     machine =
         new Machine(
-            real.disk(), real.network(), SETTINGS, new SimpleMeterRegistry(), onBrokenInvariant);
+            real.disk(), real.network(), settings, new SimpleMeterRegistry(), onBrokenInvariant);
     wire = machine.loop(Rehearsal.NAME);
     replica = new Replica(wire);
   }

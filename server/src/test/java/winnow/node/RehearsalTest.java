@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.pcollections.TreePMap;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Loop;
@@ -48,7 +50,7 @@ class RehearsalTest {
 
   @Test
   void theDrillGoesThroughJudgingAndFreezing() {
-    try (ScratchCluster cluster = new ScratchCluster(host, broken::add)) {
+    try (ScratchCluster cluster = new ScratchCluster(host, true, broken::add)) {
       var sessions = cluster.start();
       Drill drill = new Drill(sessions.open(new Login("winnow", null), Map.of(), _ -> {}));
       while (sessions.ledger().state().extents().holderSets().isEmpty()) {
@@ -62,8 +64,21 @@ class RehearsalTest {
   }
 
   @Test
+  void aSmallClustersDrillMakesARoundForEachStatement() {
+    try (ScratchCluster cluster = new ScratchCluster(host, false, broken::add)) {
+      var sessions = cluster.start();
+      Drill drill = new Drill(sessions.open(new Login("winnow", null), Map.of(), _ -> {}));
+      drill.smallStatements();
+
+      assertThat(drill.run("SELECT count(*) FROM t")).isEqualTo("" + drill.keys());
+      assertThat(sessions.ledger().state().order().nextRound()).isGreaterThanOrEqualTo(40);
+    }
+    assertThat(broken).isEmpty();
+  }
+
+  @Test
   void theDrillReadsEachOfItsProjections() {
-    try (ScratchCluster cluster = new ScratchCluster(host, broken::add)) {
+    try (ScratchCluster cluster = new ScratchCluster(host, true, broken::add)) {
       Drill drill = new Drill(cluster.start().open(new Login("winnow", null), Map.of(), _ -> {}));
       for (String report : Drill.REPORTS.subList(1, Drill.REPORTS.size())) {
         do {
@@ -98,11 +113,12 @@ class RehearsalTest {
     assertThat(hasOpenFiles()).isFalse();
   }
 
-  @Test
-  void aRehearsalLeavesNoThreadAndNoFile() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRehearsalLeavesNoThreadAndNoFile(boolean large) throws Exception {
     Rehearsal rehearsal = new Rehearsal(host, folder);
 
-    assertThat(rehearsal.rehearse(Duration.ofSeconds(1))).isPositive();
+    assertThat(rehearsal.rehearse(Duration.ofSeconds(1), large)).isPositive();
     while (Thread.getAllStackTraces().keySet().stream()
         .anyMatch(thread -> thread.getName().startsWith(Rehearsal.NAME))) {
       Thread.sleep(10);
@@ -118,7 +134,7 @@ class RehearsalTest {
     CompletableFuture<Void> running = new CompletableFuture<>();
     CompletableFuture<Void> closing = new CompletableFuture<>();
     CompletableFuture<Boolean> hadFiles = new CompletableFuture<>();
-    try (ScratchCluster cluster = new ScratchCluster(host, broken::add)) {
+    try (ScratchCluster cluster = new ScratchCluster(host, true, broken::add)) {
       var sessions = cluster.start();
       new Drill(sessions.open(new Login("winnow", null), Map.of(), _ -> {})).step();
       ((MemoryLedger) sessions.ledger())

@@ -24,6 +24,8 @@ import winnow.query.sql.syntax.Sql;
 public final class Drill {
   private static final int[] BATCH_ROWS = {1, 20, 300, 3, 5000, 100, 1000, 10};
   private static final int RESEND_EVERY = 50;
+  private static final int SMALL_STATEMENTS = 40;
+  private static final int MOST_SMALL_ROWS = 256;
 
   public static final List<String> REPORTS =
       List.of(
@@ -70,6 +72,13 @@ public final class Drill {
       run("SET winnow.cache = " + (steps / REPORTS.size() % 2 == 0 ? "on" : "off"));
     }
     run(REPORTS.get(steps++ % REPORTS.size()));
+  }
+
+  /** Each part of a round's way runs once for a statement, so it takes many to warm them. */
+  public void smallStatements() {
+    for (int i = 0; i < SMALL_STATEMENTS; i++) {
+      copy(1 + i * i % MOST_SMALL_ROWS);
+    }
   }
 
   private void copy(int rows) {

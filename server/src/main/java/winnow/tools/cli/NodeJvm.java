@@ -28,6 +28,10 @@ public final class NodeJvm {
   private static final double HEAP_SHARE = 0.66;
   private static final double YOUNG_SHARE = 0.2;
   private static final double DIRECT_SHARE = 0.17;
+  private static final int MANY_CORES = 8;
+
+  /** Many cores make garbage fast, and each pause holds up the feeds of every node. */
+  private static final double AMPLE_YOUNG_SHARE = 0.33;
 
   /**
    * Code that is being profiled for the optimising compiler is about half as fast as the quick
@@ -57,6 +61,17 @@ public final class NodeJvm {
           "-XX:Tier3BackEdgeThreshold=5000",
           "-XX:Tier3LoadFeedback=1000");
 
+  /**
+   * Most of a statement's way runs once for each round, so it would be interpreted for the first
+   * 200 rounds. On few cores the compiling would itself be in the way. journal/first-seconds.md has
+   * the trials.
+   */
+  private static final List<String> CALLS_EARLY =
+      List.of(
+          "-XX:Tier3InvocationThreshold=40",
+          "-XX:Tier3CompileThreshold=500",
+          "-XX:Tier0InvokeNotifyFreqLog=5");
+
   private NodeJvm() {}
 
   /**
@@ -84,6 +99,8 @@ public final class NodeJvm {
    */
   static List<String> command(String memory, int cores) {
     long shared = megabytes(memory) - FIXED_MEGABYTES;
+    boolean ample = cores >= MANY_CORES && megabytes(memory) >= megabytes(DEFAULT_MEMORY);
+    double youngShare = ample ? AMPLE_YOUNG_SHARE : YOUNG_SHARE;
     List<String> words = new ArrayList<>();
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     words.add("-Xmx" + (long) (shared * HEAP_SHARE) + "m");
@@ -102,7 +119,7 @@ public final class NodeJvm {
               // Memory that is given back has to be zeroed again in the next burst's pauses.
               "-XX:MaxHeapFreeRatio=100",
               // Left alone, garbage would fill the heap, which the page cache has better uses for.
-              "-XX:MaxNewSize=" + (long) (shared * YOUNG_SHARE) + "m",
+              "-XX:MaxNewSize=" + (long) (shared * youngShare) + "m",
               // No classes are made for queries, and looking for dead ones is most of a pause.
               "-XX:-ClassUnloadingWithConcurrentMark",
               "-XX:+UseTransparentHugePages",
@@ -114,6 +131,7 @@ public final class NodeJvm {
               "-XX:TrimNativeHeapInterval=5000"));
       words.addAll(HOTTEST_FIRST);
       words.addAll(LOOPS_EARLY);
+      words.addAll(cores < MANY_CORES ? List.of() : CALLS_EARLY);
     }
     words.addAll(
         List.of(
