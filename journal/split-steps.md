@@ -104,3 +104,25 @@ Steps then fell from 75 to 18 a second, readers gave up after 3.5 s, and 63 scan
 
 `Busy` could not serve for the first: it tells the reader that its own work may have ended the keeper, so the next is asked for stored rows only.
 Ranking the threads of steps above those of tops was not tried. Steps need little of a core, and were late because the scans had filled all.
+
+## What 200 machines showed
+
+One run each, with venue keys. R2 and R5 had 16 slices, and netting 32.
+
+| p50, p99 in s | R1 | R2 | R3 | R5 |
+|---|---|---|---|---|
+| f3955352, a new table, 500,000 rows a second, 1,000 active readers | 0.03, 0.15 | 0.15, 1.3 | 0.27, 0.76 | 0.07, 0.53 |
+| f295f92a, 3.1 billion rows, 1.5 million a second, 300 active | 0.08, 0.53 | 4.3, 8.2 | 2.1, 10 | 0.94, 2.4 |
+
+The first held. The full job on that new table did not: queues grew on a dozen keepers, and after 20 s readers scanned, since a small table's scan looked cheap. A large cluster's readers now wait four times as long at least.
+
+**One slow machine set the pace of the second.** It had no idle time, and a first keeper there made 0.3 steps a second. Every R2 needs every slice. Its readers did race the standby, but each of 200 coordinators waited some seconds first.
+By then the standby had merged the run that ended at their watermark, so they got gaps. And any slow splitter delays every step, since a cut has 16 stretches.
+
+| Option | Outcome |
+|---|---|
+| A slow keeper refuses | If the standbys refuse too, the reader scans. Not built. |
+| **It warns its readers, who then ask the second keeper too** | Nothing is refused. If all keepers are slow, two do the work where one did. |
+| **A splitter that another has outrun is gone round for 30 s** | Each keeper finds that out once, and all turn to the same next one. |
+
+These three changes were tested only in the simulator. A read of a past day still waits for a step: knowing that the day is unchanged takes the same calls to the splitters.

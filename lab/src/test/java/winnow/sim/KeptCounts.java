@@ -30,6 +30,9 @@ final class KeptCounts {
   private static final int READ_GAP_MILLIS = 50;
   private static final int PATIENCE_MILLIS = 15_000;
 
+  /** A paused node is marked down after so long, as in a real cluster of this size. */
+  private static final int SILENCE_MILLIS = 4000;
+
   record Answer(LedgerState state, CompletableFuture<List<Batch>> groups) {}
 
   final ScaleRun run;
@@ -52,6 +55,7 @@ final class KeptCounts {
                 String.valueOf(64 << 20),
                 "projection.runRows",
                 String.valueOf(runRows)));
+    run.world.consensus().setSilenceMillis(SILENCE_MILLIS);
     projection = projection(slices);
     keepers = GroupKeepers.of(run.state().cluster(), projection).toList();
     Map<Long, List<Projections.Entry>> all = Map.of(run.table().id(), List.of(projection));
@@ -83,7 +87,7 @@ final class KeptCounts {
   }
 
   /** One that keeps nothing, if there is such a node. */
-  private SimNode reader() {
+  SimNode reader() {
     return run.world.nodes().stream()
         .filter(node -> keepers.stream().noneMatch(slice -> slice.contains(node.id())))
         .findFirst()
@@ -134,7 +138,7 @@ final class KeptCounts {
         }
       }
       Map<Long, Long> kept = new TreeMap<>();
-      for (Batch batch : answer.groups.resultNow()) {
+      for (Batch batch : answer.groups.join()) {
         long[] keys = Vectors.longs(batch.column(1));
         long[] counts = Vectors.longs(batch.column(2));
         for (int row = 0; row < batch.rows(); row++) {

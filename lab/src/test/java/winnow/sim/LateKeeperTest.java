@@ -3,6 +3,7 @@ package winnow.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,27 @@ class LateKeeperTest {
     kept.run.world.runUntil(
         () -> answers.stream().allMatch(answer -> answer.groups().isDone()), PATIENCE_MILLIS);
     assertThat(requestsOf(keeper) - before).isBetween(1, 4 * HOLDER_GROUPS);
+    kept.check(answers);
+  }
+
+  /** All splitters of its slice stand still, so its steps are late. */
+  @Test
+  void aKeeperThatHasKeptAReaderWarnsItsReaders() {
+    KeptCounts kept = new KeptCounts(5, 2, 65_536);
+    List<Long> warned = new ArrayList<>();
+    kept.reader()
+        .host()
+        .network()
+        .listen(GroupMessages.Slow.class, Runnable::run, (_, slow) -> warned.add(slow.read()));
+    List<KeptCounts.Answer> answers = kept.readFor(500);
+    assertThat(warned).isEmpty();
+
+    List<SimNode> splitters =
+        kept.keepers.stream().flatMap(slice -> slice.stream().skip(1)).map(kept::node).toList();
+    kept.run.keepOff(splitters);
+    splitters.forEach(splitter -> splitter.pause(2500));
+    answers.addAll(kept.readFor(2400));
+    assertThat(warned).isNotEmpty().doesNotHaveDuplicates();
     kept.check(answers);
   }
 

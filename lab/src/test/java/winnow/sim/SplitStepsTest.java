@@ -27,6 +27,20 @@ class SplitStepsTest {
     kept.check(answers);
   }
 
+  /** It is paused too briefly for the cluster to mark it. */
+  @Test
+  void aSplitterThatWasOutrunIsGoneRound() {
+    SimNode slow = kept.node(kept.keepers.get(1).get(1));
+    kept.run.keepOff(List.of(slow));
+    slow.pause(1200);
+    List<KeptCounts.Answer> answers = kept.readFor(2000);
+    slow.pause(1200);
+    for (KeptCounts.Answer answer : kept.readFor(1000).subList(0, 10)) {
+      assertThat(answer.groups()).isDone();
+    }
+    kept.check(answers);
+  }
+
   @Test
   void aKeeperThatFellFarBehindComesBackToThem() {
     kept.node(kept.keepers.get(1).getFirst()).pause(7000);

@@ -134,6 +134,23 @@ class KeeperRetriesTest {
     assertThat(finish(race)).matches(read -> read.keeper == keepers.get(1) && !read.isPlain);
   }
 
+  @Test
+  void onlyTheFirstKeepersWarningHasTheNextAskedAtOnce() {
+    for (int keeper : keepers) {
+      Host host = world.member(keeper).host();
+      serve(
+          keeper,
+          (call, _) -> host.network().send(reader, new GroupMessages.Slow(call.open.read())));
+    }
+    KeeperRace race = race();
+    world.runFor(50);
+    assertThat(asked.stream().map(Call::keeper)).containsExactly(keepers.get(0), keepers.get(1));
+    assertThat(asked).allMatch(call -> call.open.page().plan().equals(REPORT));
+
+    asked.getFirst().answer.complete(GroupMessages.Opened.of(List.of()));
+    assertThat(finish(race)).extracting(read -> read.keeper).isEqualTo(keepers.get(0));
+  }
+
   private void answer(int keeper) {
     serve(keeper, (call, _) -> call.answer.complete(GroupMessages.Opened.of(List.of())));
   }

@@ -147,6 +147,14 @@ public final class GroupMessages {
     }
   }
 
+  /** A keeper says this once, if it expects to be slow with a read for no fault of that read. */
+  public record Slow(long read) implements Message {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
   /** Asks a keeper that is late with a read whether it has that in hand, and is getting on. */
   public record Check(long read) implements Request<Boolean> {
     @Override

@@ -96,6 +96,15 @@ public final class KeeperCalls {
     lastRead = new AtomicLong(host.random().nextLong() >>> 2);
     host.network()
         .listen(GroupMessages.Busy.class, Runnable::run, (_, busy) -> noteBusy(busy.read()));
+    host.network()
+        .listen(GroupMessages.Slow.class, Runnable::run, (_, slow) -> noteSlow(slow.read()));
+  }
+
+  private void noteSlow(long id) {
+    RemoteRead read = reads.get(id);
+    if (read != null) {
+      read.warned.complete(true);
+    }
   }
 
   private void noteBusy(long id) {

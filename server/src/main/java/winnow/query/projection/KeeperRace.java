@@ -97,6 +97,14 @@ final class KeeperRace {
     pending.add(read);
     lookAfter(calls.waitMillis());
     var _ = read.opened.whenCompleteAsync((_, failure) -> take(read, failure), calls.loop);
+    var _ = read.warned.thenRunAsync(this::askSecond, calls.loop);
+  }
+
+  /** If the second is slow too, they are short of something that the third would lack as well. */
+  private synchronized void askSecond() {
+    if (!result.isDone() && made.size() == 1 && !made.getFirst().wasBusy()) {
+      askNext();
+    }
   }
 
   private synchronized void take(RemoteRead read, @Nullable Throwable failure) {

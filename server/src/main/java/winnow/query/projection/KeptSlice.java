@@ -1,6 +1,7 @@
 package winnow.query.projection;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -131,6 +132,9 @@ final class KeptSlice {
 
   /** How long the answers of its split steps have lately taken. */
   long splitMillis;
+
+  /** By node, until when those steps go round it. */
+  final Map<Integer, Long> outrunUntilMillis = new HashMap<>();
 
   /** Until then no other node is asked to make its runs. */
   long aloneUntilMillis = NEVER;
@@ -284,7 +288,8 @@ final class KeptSlice {
    * of all who wait would share the holders, and slow the step down.
    */
   boolean isOverdue(LedgerState state) {
-    if (longestWait == null || keeper.nowMillis() - longestWait.sinceMillis < LEAST_WAIT_MILLIS) {
+    long leastMillis = keeper.host().patience().forSize(LEAST_WAIT_MILLIS);
+    if (longestWait == null || keeper.nowMillis() - longestWait.sinceMillis < leastMillis) {
       return false;
     }
     long scanMillis = scanMillis(state);
@@ -298,9 +303,11 @@ final class KeptSlice {
   }
 
   /** It ends before the reader's call does. */
-  private static long longestWaitMillis(long scanMillis) {
+  private long longestWaitMillis(long scanMillis) {
     return Math.clamp(
-        SCANS_AWAITED * scanMillis, LONGEST_WAIT_MILLIS, KeeperCalls.CALL_TIMEOUT_MILLIS * 3 / 4);
+        SCANS_AWAITED * scanMillis,
+        keeper.host().patience().forSize(LONGEST_WAIT_MILLIS),
+        KeeperCalls.CALL_TIMEOUT_MILLIS * 3 / 4);
   }
 
   /** The watermarks that readers wait for, and that no shared step under way reaches. */

@@ -19,6 +19,10 @@ final class RemoteRead implements AutoCloseable {
   final boolean isPlain;
 
   final CompletableFuture<GroupMessages.Opened> opened;
+
+  /** Completes if its keeper says that it will be slow. */
+  final CompletableFuture<Boolean> warned = new CompletableFuture<>();
+
   private final KeeperCalls calls;
   private final long id;
   private final long startMillis;

@@ -44,6 +44,9 @@ final class ServedRead implements LongStep.Reads {
   /** When its last call came. For the loop. */
   long calledMillis;
 
+  /** Whether its coordinator has been told that this keeper is slow. For the loop. */
+  boolean isWarned;
+
   private final Keeper keeper;
   private final PageRows rows;
   private final AtomicInteger calls = new AtomicInteger();

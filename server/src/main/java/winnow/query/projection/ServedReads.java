@@ -27,6 +27,11 @@ final class ServedReads {
   /** A keeper that has answered no read for so long may be stuck, and not just have a queue. */
   private static final long STUCK_MILLIS = 2000;
 
+  /** A keeper that has kept a reader for the one time warns all of its readers for the other. */
+  private static final long SLOW_MILLIS = 1000;
+
+  private static final long WARNING_MILLIS = 5000;
+
   private static final int REMEMBERED = 1024;
 
   private final Keeper keeper;
@@ -39,6 +44,7 @@ final class ServedReads {
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(REMEMBERED).build();
 
   private boolean isWatching;
+  private long slowUntilMillis = Long.MIN_VALUE;
   private volatile long servedMillis = Long.MIN_VALUE / 2;
 
   ServedReads(Keeper keeper) {
@@ -74,6 +80,7 @@ final class ServedReads {
                     read.opened.complete(opened);
                   }
                 });
+    warnIfSlow(read);
     return read.opened;
   }
 
@@ -132,8 +139,25 @@ final class ServedReads {
         watch();
         if (read.isBusy()) {
           keeper.host().network().send(read.coordinator, new GroupMessages.Busy(read.id));
+        } else if (silentMillis >= SLOW_MILLIS && !read.opened.isDone()) {
+          slowUntilMillis = keeper.nowMillis() + WARNING_MILLIS;
+          warnIfSlow(read);
         }
       }
+    }
+  }
+
+  /**
+   * Each of hundreds of coordinators asks seldom, so each would find out anew, by waiting. By then
+   * the next keeper would have merged the run that ends at the reader's watermark.
+   */
+  private void warnIfSlow(ServedRead read) {
+    if (keeper.nowMillis() < slowUntilMillis
+        && !read.isWarned
+        && !read.opened.isDone()
+        && keeper.host().patience().isLargeCluster()) {
+      read.isWarned = true;
+      keeper.host().network().send(read.coordinator, new GroupMessages.Slow(read.id));
     }
   }
 

@@ -24,12 +24,15 @@ import winnow.cluster.overlay.Routes;
 final class SplitCall {
   private static final int MOST_ASKED = 3;
   private static final long CALL_MILLIS = 5000;
-  private static final long LOOK_MILLIS = 250;
+  private static final long LOOK_MILLIS = 100;
 
   /** A splitter is late after so long, and so many times what the slice's answers usually take. */
-  private static final long LEAST_LATE_MILLIS = 500;
+  private static final long LEAST_LATE_MILLIS = 300;
 
   private static final int LATE = 3;
+
+  /** One that the next has outrun is gone round for so long, since every step would wait for it. */
+  private static final long OUTRUN_MILLIS = 30_000;
 
   /** The usual time follows about so many answers. */
   private static final int RECENT_ANSWERS = 16;
@@ -61,7 +64,7 @@ final class SplitCall {
         new ArrayDeque<>(
             IntStream.range(0, Math.min(standbys.size(), 2 * MOST_ASKED))
                 .mapToObj(at -> standbys.get(Math.floorMod(stretch + at, standbys.size())))
-                .sorted(Comparator.comparingInt(this::delayRank))
+                .sorted(Comparator.comparingInt(this::delayRank).thenComparing(this::isOutrun))
                 .limit(MOST_ASKED)
                 .toList());
   }
@@ -81,6 +84,10 @@ final class SplitCall {
   private int delayRank(Standby standby) {
     Cluster cluster = keeper.ledger().state().cluster();
     return Routes.delayRank(cluster, keeper.host().network(), standby.node);
+  }
+
+  private boolean isOutrun(Standby standby) {
+    return keeper.nowMillis() < slice.outrunUntilMillis.getOrDefault(standby.node, Long.MIN_VALUE);
   }
 
   /** Completes on the loop. */
@@ -108,12 +115,15 @@ final class SplitCall {
 
   private void take(
       Standby standby, long sentMillis, GroupMessages.Gained gained, @Nullable Throwable failure) {
+    List<Standby> earlier = List.copyOf(pending.subList(0, pending.indexOf(standby)));
     pending.remove(standby);
     if (result.isDone()) {
       return;
     } else if (failure == null) {
       slice.splitMillis += (keeper.nowMillis() - sentMillis - slice.splitMillis) / RECENT_ANSWERS;
       patience().retries().succeeded();
+      earlier.forEach(
+          late -> slice.outrunUntilMillis.put(late.node, keeper.nowMillis() + OUTRUN_MILLIS));
       result.complete(gained);
     } else if (KeptSlice.isOfARow(failure) || (pending.isEmpty() && unasked.isEmpty())) {
       result.completeExceptionally(failure);
