@@ -8,8 +8,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
+import winnow.cluster.overlay.Seating;
 
-/** What a lone statement waits for on the overlay, in simulated time. */
+/** What a statement waits for on the overlay, in simulated time. */
 class RoundPathTest {
   private static final int STATEMENTS = 9;
 
@@ -36,6 +37,22 @@ class RoundPathTest {
 
     Arrays.sort(millis);
     assertThat(millis[STATEMENTS / 2]).isBetween(20L, 90L);
+  }
+
+  /** Each key range has a copy in each row, so one row's verdicts cover nothing. */
+  @Test
+  void reportsGoRoundFourPausedRelaysOfFive() {
+    run.world.consensus().setSilenceMillis(7_500);
+    run.warmUp();
+    Seating seating = Seating.of(run.state().cluster());
+    for (int row = 1; row <= 4; row++) {
+      run.world.member(seating.relayOf(seating.at(row, 0))).pause(15_000);
+    }
+
+    run.world.runFor(7_000);
+
+    assertThat(run.standstillMillis).isLessThan(2_500);
+    assertThat(run.toAcknowledge.getValueAtPercentile(50)).isBetween(1L, 500L);
   }
 
   private void delayEntriesExceptTo(List<Integer> holders) {

@@ -68,6 +68,12 @@ public final class AnswerTimes {
     return peer == null ? 0 : Math.max(peer.tookMillis, clock.getAsLong() - peer.openSinceMillis);
   }
 
+  /** How long its last answer took, however long the next is taking. */
+  long lastMillis(int node) {
+    Peer peer = peers.get(node);
+    return peer == null ? 0 : peer.tookMillis;
+  }
+
   /** The delays of such peers as were lately asked, in rising order. */
   public long[] recentMillis(IntPredicate nodes) {
     long since = clock.getAsLong() - RECENT_MILLIS;

@@ -45,6 +45,9 @@ final class Reporter implements Reports {
 
   private static final long LONGEST_HOLD_MILLIS = 1000;
 
+  /** Patience stretches it. */
+  private static final long SILENT_MILLIS = 125;
+
   /** It is answered once the reports that were sent before it have been taken up. */
   record Echo() implements Request<Boolean> {
     @Override
@@ -166,7 +169,7 @@ final class Reporter implements Reports {
 
   /** A node that is not asked, or whose answers cannot come, would keep its delay for ever. */
   private long holdMillis(int node) {
-    if (routes.isDirect() || !routes.seemsUp(node)) {
+    if (routes.isDirect() || !(node == ledger.leader() ? routes.seemsUp(node) : answers(node))) {
       return 0;
     }
     return Math.clamp(2 * (delays.millis(node) - PROMPT_MILLIS), 0, LONGEST_HOLD_MILLIS);
@@ -174,6 +177,25 @@ final class Reporter implements Reports {
 
   private void sendAndTime(int node, Bundle bundle) {
     host.network().send(node, bundle);
+    time(node);
+  }
+
+  /**
+   * A node that was prompt and then falls silent has stopped, and its links would take seconds to
+   * show that. One that is overrun has been slow before, and going round it would only add work.
+   */
+  private boolean answers(int node) {
+    boolean stopped =
+        delays.lastMillis(node) <= PROMPT_MILLIS
+            && delays.millis(node) > host.patience().millis(SILENT_MILLIS);
+    if (stopped) {
+      // The question may have been lost.
+      time(node);
+    }
+    return !stopped && routes.seemsUp(node);
+  }
+
+  private void time(int node) {
     Runnable answered = routes.isDirect() || node == ledger.self() ? null : delays.ask(node);
     if (answered != null) {
       var echo = host.network().call(node, new Echo(), AnswerTimes.TIMEOUT_MILLIS);
@@ -235,7 +257,7 @@ final class Reporter implements Reports {
 
   private void sendFresh(List<Report> reports) {
     int relay = ownRelay();
-    if (routes.isDirect() || ledger.leads() || !routes.seemsUp(relay)) {
+    if (routes.isDirect() || ledger.leads() || !answers(relay)) {
       send(reports, 0);
     } else {
       sendAndTime(relay, new Bundle.ToRelay(reports));
@@ -258,7 +280,7 @@ final class Reporter implements Reports {
             attempt,
             new Bundle.ToRelay(reports));
       }
-    } else if ((attempt % 2 == 0 && routes.seemsUp(relay))
+    } else if ((attempt % 2 == 0 && answers(relay))
         || !sendToOneOf(
             Routes.standInsForRelay(seating, ledger.self()),
             attempt / 2 % 2,
@@ -270,17 +292,17 @@ final class Reporter implements Reports {
   private boolean sendToOneOf(List<Integer> nodes, int turn, Bundle bundle) {
     List<Integer> others =
         nodes.stream()
-            .filter(id -> id != ledger.self() && id != ledger.leader() && routes.seemsUp(id))
+            .filter(id -> id != ledger.self() && id != ledger.leader() && answers(id))
             .toList();
     if (!others.isEmpty()) {
-      host.network().send(others.get(Math.floorMod(turn, others.size())), bundle);
+      sendAndTime(others.get(Math.floorMod(turn, others.size())), bundle);
     }
     return !others.isEmpty();
   }
 
   private void sendToRelay(List<Report> reports) {
     int relay = routes.seating().relayOf(ledger.self());
-    sendAndTime(routes.seemsUp(relay) ? relay : ledger.self(), new Bundle.ToRelay(reports));
+    sendAndTime(answers(relay) ? relay : ledger.self(), new Bundle.ToRelay(reports));
   }
 
   /**

@@ -55,7 +55,7 @@ public final class Proposer {
   private static final int BYTES_PER_PENDING = 1024;
   private static final long RESEND_MILLIS = 700;
   private static final int MAX_HOPS = 4;
-  private static final int MEMBERS_PER_GATHER_MILLI = 4;
+  private static final int MEMBERS_PER_GATHER_MILLI = 2;
   private static final long LONGEST_GATHER_MILLIS = 100;
 
   private final Host host;
