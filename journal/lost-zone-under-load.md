@@ -41,6 +41,7 @@ Now it knocks at all holders of a late append, and compares their answers. With 
 A node now looks at a whole zone once one of its nodes is late, and tells its neighbours. With the model's late marks, the first, second and fourth seed went from 5.6, 4.6 and 4.7 s to 4.2, 3.9 and 3.6.
 That is what `LateFeedsTest` needed. **It has little to spare, and other seeds still miss:** of nine, five took 5.8 to 8.8 s. They were not traced. In one that was, earlier, the heaviest feed's node was behind before the cut.
 Real marks come sooner than the model's, so real nodes gain less, except where a zone has under ten nodes or the leader is late.
+Of the 34 real nodes, cold and on crowded cores, the first found a cut zone silent after 1.0 s and the last after 2.2, and the mark came after 1.6. None found a zone silent that was not.
 
 ## The return
 
@@ -49,6 +50,7 @@ One second after a cut of 12 s was healed, the 34 nodes had 500 connections on w
 Links that are still silent when the ledger shows the return are now opened anew. **That this was the machines' stall is not proved,** and no run compares it with the old code.
 
 A keeper that returns is the first of its slice at once, and computed all that it had missed while its readers waited. It now copies that from the others, and refuses readers until then.
+That does not end [the slow reads of the past](failover-waits.md#what-is-left): as two of five nodes returned to crowded cores, `latest` still took 2.8 and 4.9 s.
 
 ## What failed
 
