@@ -72,6 +72,8 @@ Three quarters of a build went to adding each key by itself: check the block's p
 
 **The sieves are now read in order as an index opens,** and not after its filter is built. With nothing cached, the first 30,000 keys took 0.26 to 0.30 CPU-s against 0.45 to 0.54, in three runs each. The opening takes up to 0.15 s longer.
 
+In a later restart of the same 60 machines, with other changes too, the upkeep took 3.8% of a core in the load's first part against 19.6, and judging 4.9 against 7.3. A statement waited 0.24 s for its numbers against 0.68.
+
 Storing the filters was not tried: they are 280 MB a node, and change everywhere between checkpoints. Nor was a lower rank for the build, which would keep judging dear for longer.
 
 ## A wrong lead: waking threads without preemption
