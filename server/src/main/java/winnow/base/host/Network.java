@@ -36,6 +36,11 @@ public interface Network {
     default boolean isDown(int node) {
       return false;
     }
+
+    /** Whether it is up, and marked as one that has yet to catch up. Safe from any thread. */
+    default boolean isJustBack(int node) {
+      return false;
+    }
   }
 
   void send(int node, Message message);
@@ -60,6 +65,12 @@ public interface Network {
    * heard from. Suspects are probed, so the hint clears by itself.
    */
   boolean suspects(int node);
+
+  /**
+   * Says that a node is late with an answer that others have given. A large cluster's network then
+   * looks whether its whole zone is silent, and if so {@link #suspects} all of that.
+   */
+  default void doubt(int node) {}
 
   /**
    * Whether a suspect has hung up or refused a link, as one whose process has ended does. A node

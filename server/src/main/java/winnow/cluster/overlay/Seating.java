@@ -71,11 +71,7 @@ public final class Seating {
       guestsByRow.get(row).add(spared.get(i));
     }
     for (int row = 0; row < rows(); row++) {
-      relayByRow[row] =
-          row(row).stream()
-              .filter(this::mayRelay)
-              .min(Comparator.comparing(cluster::lags))
-              .orElse(Network.NOBODY);
+      relayByRow[row] = relayAmong(relaysInTurn(row));
     }
   }
 
@@ -136,6 +132,39 @@ public final class Seating {
       cells[cell] = cells[cell] == Network.NOBODY ? standing.remove() : cells[cell];
     }
     return cells;
+  }
+
+  private int relayAmong(Stream<Integer> members) {
+    return members
+        .filter(this::mayRelay)
+        .min(Comparator.comparing(cluster::lags))
+        .orElse(Network.NOBODY);
+  }
+
+  /** A row's relay, and the one that it would have without that one's zone. */
+  List<Integer> relayAndHeirOf(int row) {
+    if (row < 0) {
+      return List.of();
+    }
+    int relay = relayByRow[row];
+    int heir = relayAmong(relaysInTurn(row).filter(node -> !shareZone(node, relay)));
+    return Stream.of(relay, heir).filter(node -> node != Network.NOBODY).toList();
+  }
+
+  public boolean shareZone(int one, int other) {
+    Member first = cluster.member(one);
+    Member second = cluster.member(other);
+    return first != null && second != null && first.place().zone().equals(second.place().zone());
+  }
+
+  /**
+   * A row's guests, and then its workers from beyond the diagonal. If the relays were of one
+   * column, some key ranges would have all their copies on these busy nodes.
+   */
+  private Stream<Integer> relaysInTurn(int row) {
+    return Stream.concat(
+        guestsByRow.get(row).stream(),
+        present(IntStream.range(0, columns()).map(step -> at(row, (row + 1 + step) % columns()))));
   }
 
   private boolean mayRelay(int node) {
@@ -230,14 +259,17 @@ public final class Seating {
   }
 
   /**
-   * The member that stands between this one and the leader: the first of its row that is up and has
-   * no vote, and if possible does not lag. A voter, and a node with no such member, is its own.
+   * The member that stands between this one and the leader: one of its row that is up and has no
+   * vote, and if possible does not lag. A voter, and a node with no such member, is its own.
    */
   public int relayOf(int node) {
     Member member = cluster.member(node);
+    return member == null || member.voter() ? node : relayOfRowOf(node);
+  }
+
+  /** The same, except that a voter has its row's too. */
+  public int relayOfRowOf(int node) {
     int row = rowOf(node);
-    return row < 0 || member == null || member.voter() || relayByRow[row] == Network.NOBODY
-        ? node
-        : relayByRow[row];
+    return row < 0 || relayByRow[row] == Network.NOBODY ? node : relayByRow[row];
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
+import winnow.base.host.Network;
 import winnow.base.host.Request;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
@@ -49,6 +51,9 @@ public final class MembershipManager {
   /** Writers need the ledger to leave a stopping leader, and should not wait for both at once. */
   private static final long SETTLE_MILLIS = 400;
 
+  /** A hand-over costs as much as the election, so the feeds first catch up from that. */
+  private static final long FOUNDER_STAYS_MILLIS = 15_000;
+
   /** Stepping down names no heir, so a disk that is only as slow as the others must not do it. */
   private static final long STUCK_IN_CHANGE_MILLIS = 5000;
 
@@ -61,6 +66,7 @@ public final class MembershipManager {
   private final Supplier<AddressClaim.Caller> caller;
   private final Liveness liveness;
   private final long awayMillis;
+  private final long founderLeavesAtMillis;
   private final Map<Command, Long> decreedAtMillis = new HashMap<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
   private long drainsCheckedAtMillis;
@@ -89,6 +95,8 @@ public final class MembershipManager {
     this.caller = caller;
     liveness = new Liveness(self, host.nowMillis(), host.patience());
     awayMillis = awayMillis(host);
+    founderLeavesAtMillis =
+        host.nowMillis() + (formerLeader == Network.NOBODY ? 0 : FOUNDER_STAYS_MILLIS);
   }
 
   public static long awayMillis(Host host) {
@@ -103,8 +111,8 @@ public final class MembershipManager {
     return server.leadsIn(leadership.term());
   }
 
-  public void append(byte[] proposal) {
-    server.append(LedgerEntry.seal(leadership, proposal));
+  public void append(List<byte[]> proposals) {
+    server.append(proposals.stream().map(one -> LedgerEntry.seal(leadership, one)).toList());
   }
 
   public void heard(int member) {
@@ -115,7 +123,8 @@ public final class MembershipManager {
     liveness.gone(member);
   }
 
-  public void beat(LedgerState state) {
+  /** Is given the {@linkplain ZoneProbe#lostZone lost zone}, if there is one. */
+  public void beat(LedgerState state, Optional<String> lostZone) {
     long now = host.nowMillis();
     decreedAtMillis.values().removeIf(at -> now - at >= REPEAT_MILLIS);
     failedAtMillis.values().removeIf(at -> now - at >= awayMillis);
@@ -132,9 +141,13 @@ public final class MembershipManager {
     Voters voters = server.voters();
     cluster.members().keySet().stream().filter(host.network()::isBroken).forEach(liveness::gone);
     liveness.beat(cluster, formerLeader, now).forEach(this::ping);
-    for (MemberCommand.SetUp change : liveness.corrections(cluster, voters, now)) {
-      change.entries(cluster, self).forEach(this::decree);
-    }
+    lostZone.ifPresent(zone -> liveness.noteLostZone(cluster, zone));
+    List<MemberCommand> marks =
+        liveness.corrections(cluster, voters, now).stream()
+            .<MemberCommand>flatMap(change -> change.entries(cluster, self).stream())
+            .filter(this::isFirstDecree)
+            .toList();
+    MemberCommand.Together.entries(marks, state).forEach(this::enter);
     if (handingOver) {
       return;
     }
@@ -160,7 +173,7 @@ public final class MembershipManager {
       leaveAtMillis = now + SETTLE_MILLIS;
     }
     leaving = cluster.isRestarting(self);
-    if ((cluster.isSlow(self) || isBusyFounder(cluster))
+    if ((cluster.isSlow(self) || (isBusyFounder(cluster) && now >= founderLeavesAtMillis))
         && now >= leaveAtMillis
         && handOver(cluster, prompt(cluster, voters.current()))) {
       // Nothing is committed during a hand-over, so one that fails is not repeated at once.
@@ -292,9 +305,18 @@ public final class MembershipManager {
   }
 
   private void decree(Command command) {
-    if (decreedAtMillis.putIfAbsent(command, host.nowMillis()) == null) {
-      LOG.info("{}", command);
-      append(new Proposal.Decree(command).encode());
+    if (isFirstDecree(command)) {
+      enter(command);
     }
+  }
+
+  /** Whether it has not just been decreed. It then counts as decreed. */
+  private boolean isFirstDecree(Command command) {
+    return decreedAtMillis.putIfAbsent(command, host.nowMillis()) == null;
+  }
+
+  private void enter(Command command) {
+    LOG.info("{}", command);
+    append(List.of(new Proposal.Decree(command).encode()));
   }
 }

@@ -63,6 +63,7 @@ public final class KeeperCalls {
   private final AtomicLong lastRead;
 
   private final Ledger ledger;
+  private final Routes routes;
   private final Hedge hedge = new Hedge();
   private final MemoryPool firstPages;
 
@@ -87,6 +88,7 @@ public final class KeeperCalls {
   public KeeperCalls(Host host, Ledger ledger) {
     this.host = host;
     this.ledger = ledger;
+    routes = new Routes(host, ledger);
     loop = host.lightLoop("keepers");
     storedRows = newSizes(host);
     segmentCosts = newSizes(host);
@@ -94,6 +96,15 @@ public final class KeeperCalls {
     lastRead = new AtomicLong(host.random().nextLong() >>> 2);
     host.network()
         .listen(GroupMessages.Busy.class, Runnable::run, (_, busy) -> noteBusy(busy.read()));
+    host.network()
+        .listen(GroupMessages.Slow.class, Runnable::run, (_, slow) -> noteSlow(slow.read()));
+  }
+
+  private void noteSlow(long id) {
+    RemoteRead read = reads.get(id);
+    if (read != null) {
+      read.warned.complete(true);
+    }
   }
 
   private void noteBusy(long id) {
@@ -156,9 +167,13 @@ public final class KeeperCalls {
   }
 
   /** A slice's keepers that seem up, in the order in which to ask them. */
-  List<Integer> keepersOf(long table, int slice, int slices) {
+  List<Integer> keepersOf(Projections.Entry projection, int slice) {
+    return promptFirst(GroupKeepers.of(ledger.state().cluster(), projection, slice));
+  }
+
+  List<Integer> promptFirst(List<Integer> all) {
     Cluster cluster = ledger.state().cluster();
-    List<Integer> keepers = new ArrayList<>(GroupKeepers.of(cluster, table, slice, slices));
+    List<Integer> keepers = new ArrayList<>(all);
     keepers.removeIf(node -> !seemsUp(node));
     keepers.sort(Comparator.comparing(node -> cluster.lags(node) || isOutrun(node)));
     return keepers;
@@ -225,6 +240,11 @@ public final class KeeperCalls {
 
   public boolean isSlowToScan(Projections.Entry projection) {
     return slowToScan.getIfPresent(projection.id()) != null;
+  }
+
+  /** Whether messages travel by the overlay, and slices take {@link SplitStep}s. */
+  public boolean isLargeCluster() {
+    return !routes.isDirect();
   }
 
   /** As {@link Keeper#runRows}. */

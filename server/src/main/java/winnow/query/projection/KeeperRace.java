@@ -15,9 +15,9 @@ import winnow.base.row.WinnowException;
 
 /**
  * Opens a read at the first of a slice's keepers that can. The next is asked as soon as one refuses
- * or fails, and also when one is late without being {@link RemoteRead#isBusy busy}. An error that
- * any keeper would meet ends the race. The reader's thread makes the first call, and the rest is
- * done on a light loop.
+ * or fails, and also when one is late without being {@link RemoteRead#isBusy busy} or having a
+ * {@link RemoteRead#mayBeQueued queue}. An error that any keeper would meet ends the race. The
+ * reader's thread makes the first call, and the rest is done on a light loop.
  */
 final class KeeperRace {
   /** While one keeper is late, those whose refusals can pass are asked again so many times. */
@@ -97,6 +97,14 @@ final class KeeperRace {
     pending.add(read);
     lookAfter(calls.waitMillis());
     var _ = read.opened.whenCompleteAsync((_, failure) -> take(read, failure), calls.loop);
+    var _ = read.warned.thenRunAsync(this::askSecond, calls.loop);
+  }
+
+  /** If the second is slow too, they are short of something that the third would lack as well. */
+  private synchronized void askSecond() {
+    if (!result.isDone() && made.size() == 1 && !made.getFirst().wasBusy()) {
+      askNext();
+    }
   }
 
   private synchronized void take(RemoteRead read, @Nullable Throwable failure) {
@@ -141,7 +149,7 @@ final class KeeperRace {
     lookAfter(KeeperCalls.LOOK_MILLIS);
     if (pending.isEmpty()
         || (!unasked.isEmpty()
-            && pending.stream().noneMatch(RemoteRead::isBusy)
+            && pending.stream().noneMatch(read -> read.isBusy() || read.mayBeQueued())
             && pending.stream().allMatch(read -> calls.mayRace(read.keeper)))) {
       askNext();
     }

@@ -1,6 +1,7 @@
 package winnow.query.projection;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +54,9 @@ final class KeptSlice {
   /** A reader also waits for this part of a long history, since its scan could read all of it. */
   private static final int AWAITED_PART = 128;
 
+  /** One that lacks the numbers of more runs than this has long work ahead. */
+  private static final int FAR_RUNS = 16;
+
   private static final int TELLING_ROWS = 8;
 
   /** So many new rows of {@code latest} are soon dealt with, whatever they amend. */
@@ -64,11 +68,15 @@ final class KeptSlice {
   /** While its merges fail, it takes no more runs than these. */
   private static final int MOST_UNMERGED_RUNS = 64;
 
-  /** Readers wait for a step for as long as their scans may take, within these times. */
+  /**
+   * Readers wait for a step for as long as their scans may take, within these times. For a large
+   * table the longer one is that of several scans, which few clusters could afford to all readers.
+   */
   private static final long LEAST_WAIT_MILLIS = 2000;
 
   static final long LONGEST_WAIT_MILLIS = 10_000;
 
+  private static final int SCANS_AWAITED = 20;
   private static final long ROWS_SCANNED_PER_MILLI = 10_000;
 
   private record Waiter(long watermark, long sinceMillis, CompletableFuture<Boolean> released) {}
@@ -83,6 +91,9 @@ final class KeptSlice {
 
   /** Is raised when this node gives it up. */
   final StopSignal dropped = new StopSignal();
+
+  /** Only its turn among the keepers may change. */
+  Projections.Entry projection;
 
   /** In the order in which readers ask them. This node may no longer be one. */
   List<Integer> keepers = List.of();
@@ -118,6 +129,12 @@ final class KeptSlice {
 
   /** Until then it takes no part in shared steps, since one has failed on it. */
   long apartUntilMillis = NEVER;
+
+  /** How long the answers of its split steps have lately taken. */
+  long splitMillis;
+
+  /** By node, until when those steps go round it. */
+  final Map<Integer, Long> outrunUntilMillis = new HashMap<>();
 
   /** Until then no other node is asked to make its runs. */
   long aloneUntilMillis = NEVER;
@@ -160,6 +177,7 @@ final class KeptSlice {
     this.keeper = keeper;
     this.slice = slice;
     this.name = name;
+    this.projection = projection;
     id = projection.id();
     isLearnt = projection.isLearnt();
     layout = projection.layout();
@@ -208,6 +226,10 @@ final class KeptSlice {
   boolean isNear(long watermark) {
     long fewNumbers = MOST_AWAITED_RUNS * keeper.runRows() * slices;
     return isMade() && watermark - stack.end() <= Math.max(fewNumbers, stack.end() / AWAITED_PART);
+  }
+
+  boolean isFarBehind(long watermark) {
+    return watermark - nextStart() > FAR_RUNS * keeper.runRows();
   }
 
   /**
@@ -261,15 +283,31 @@ final class KeptSlice {
         });
   }
 
-  /** Whether it has kept a reader waiting for so long that the next does better to scan. */
+  /**
+   * Whether it has kept a reader waiting for so long that the next does better to scan. The scans
+   * of all who wait would share the holders, and slow the step down.
+   */
   boolean isOverdue(LedgerState state) {
-    if (longestWait == null || keeper.nowMillis() - longestWait.sinceMillis < LEAST_WAIT_MILLIS) {
+    long leastMillis = keeper.host().patience().forSize(LEAST_WAIT_MILLIS);
+    if (longestWait == null || keeper.nowMillis() - longestWait.sinceMillis < leastMillis) {
       return false;
     }
-    long rowsOfNode =
-        state.extents().sumsOf(table()).rows() / GroupKeepers.machines(state.cluster());
+    long scanMillis = scanMillis(state);
     return keeper.nowMillis() - longestWait.sinceMillis
-        >= Math.min(LONGEST_WAIT_MILLIS, rowsOfNode / ROWS_SCANNED_PER_MILLI);
+        >= Math.min(longestWaitMillis(scanMillis), Math.max(1, waiters.size()) * scanMillis);
+  }
+
+  private long scanMillis(LedgerState state) {
+    long rows = state.extents().sumsOf(table()).rows();
+    return rows / GroupKeepers.machines(state.cluster()) / ROWS_SCANNED_PER_MILLI;
+  }
+
+  /** It ends before the reader's call does. */
+  private long longestWaitMillis(long scanMillis) {
+    return Math.clamp(
+        SCANS_AWAITED * scanMillis,
+        keeper.host().patience().forSize(LONGEST_WAIT_MILLIS),
+        KeeperCalls.CALL_TIMEOUT_MILLIS * 3 / 4);
   }
 
   /** The watermarks that readers wait for, and that no shared step under way reaches. */
@@ -282,7 +320,10 @@ final class KeptSlice {
         .toArray();
   }
 
-  /** Lets go of the readers that it can answer, or that have waited since this time. */
+  /**
+   * Lets go of the readers that it can answer, or that have waited since this time. Those of a
+   * large table wait for longer.
+   */
   void release(long sinceMillis) {
     boolean isHopeless = error() != null || !isMade();
     if (longestWait != null && (isHopeless || longestWait.watermark <= stack.end())) {
@@ -290,11 +331,13 @@ final class KeptSlice {
     }
     LedgerState state = keeper.ledger().state();
     boolean startsRight = !waiters.isEmpty() && startsRight(state, state.watermark());
+    long longerMillis =
+        waiters.isEmpty() ? 0 : longestWaitMillis(scanMillis(state)) - LONGEST_WAIT_MILLIS;
     List<Waiter> done = new ArrayList<>();
     waiters.removeIf(
         waiter ->
             (isHopeless
-                    || waiter.sinceMillis <= sinceMillis
+                    || waiter.sinceMillis + longerMillis <= sinceMillis
                     || (startsRight && waiter.watermark <= stack.end()))
                 && done.add(waiter));
     done.forEach(waiter -> waiter.released.complete(true));
@@ -370,15 +413,23 @@ final class KeptSlice {
 
   /** Binds an aggregate with its keys, for the rows of this slice. Safe from any thread. */
   Plan.Aggregate bind(KeptAggregate aggregate, LedgerState state, Execution execution) {
-    ReadPlan.requireReadable(state, 0, table());
-    Table source = Objects.requireNonNull(state.catalog().table(table()));
-    Plan.Aggregate whole =
-        (Plan.Aggregate) execution.bind(aggregate.narrowed(keyTest()).over(source));
-    Plan.Aggregate states = whole.as(Plan.Phase.PARTIAL, whole.input());
+    Plan.Aggregate states = statesOf(aggregate.narrowed(keyTest()), state, execution);
     if (aggregate.equals(layout.stored())) {
       plan = states;
     }
     return states;
+  }
+
+  /** What makes the keys and states of all slices. Safe from any thread. */
+  Plan.Aggregate bindAllSlices(LedgerState state, Execution execution) {
+    return statesOf(layout.stored(), state, execution);
+  }
+
+  private Plan.Aggregate statesOf(KeptAggregate aggregate, LedgerState state, Execution execution) {
+    ReadPlan.requireReadable(state, 0, table());
+    Table source = Objects.requireNonNull(state.catalog().table(table()));
+    Plan.Aggregate whole = (Plan.Aggregate) execution.bind(aggregate.over(source));
+    return whole.as(Plan.Phase.PARTIAL, whole.input());
   }
 
   /**

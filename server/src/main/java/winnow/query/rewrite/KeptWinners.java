@@ -17,9 +17,10 @@ import winnow.query.plan.SortKey;
  *
  * @param replays whether it gives one table's raw rows in their order. That keeps the winners only
  *     if the target has the rows before the query's {@link TableTail}.
+ * @param copiesRows whether each of its rows is one row of a single scan, and keeps that one's key
  */
-public record KeptWinners(Set<Long> tables, boolean replays) {
-  public static final KeptWinners NONE = new KeptWinners(Set.of(), false);
+public record KeptWinners(Set<Long> tables, boolean replays, boolean copiesRows) {
+  public static final KeptWinners NONE = new KeptWinners(Set.of(), false, false);
 
   /** Stands for an output that is not simply one of the input's columns. */
   private static final int COMPUTED = Integer.MIN_VALUE;
@@ -31,7 +32,7 @@ public record KeptWinners(Set<Long> tables, boolean replays) {
     }
     boolean onlyKeys = keys.size() == plan.types().size();
     if (TableTail.of(plan) != null && replays(plan, keys, onlyKeys)) {
-      return new KeptWinners(Plans.tables(plan), true);
+      return new KeptWinners(Plans.tables(plan), true, true);
     }
     if (!onlyKeys && !isUnique(plan, keys)) {
       return NONE;
@@ -45,7 +46,26 @@ public record KeptWinners(Set<Long> tables, boolean replays) {
         Plans.tables(plan).stream()
             .filter(table -> !withOthers.contains(table))
             .collect(Collectors.toUnmodifiableSet()),
-        false);
+        false,
+        copiesRows(plan, keys));
+  }
+
+  /** Whether it keeps this table's winners, and gives no row that is not a copy of one. */
+  public boolean hasOnlyRowsOf(long table) {
+    return copiesRows && tables.contains(table);
+  }
+
+  private static boolean copiesRows(Plan plan, Set<Integer> keys) {
+    return switch (plan) {
+      case Plan.Scan scan -> stored(scan, keys).containsAll(scan.key());
+      case Plan.Project project -> copiesRows(project.input(), inputs(project.outputs(), keys));
+      case Plan.Filter _, Plan.Sort _, Plan.Limit _, Plan.Shared _, Plan.Window _ -> {
+        Plan input = plan.children().getFirst();
+        yield copiesRows(input, part(keys, 0, input));
+      }
+      case Plan.Aggregate groups -> copiesRows(groups.input(), grouped(groups, keys));
+      default -> false;
+    };
   }
 
   /** Whether it gives raw rows under their own key, and each key's winner first. */
@@ -97,11 +117,13 @@ public record KeptWinners(Set<Long> tables, boolean replays) {
 
   /** Whether those of the columns that are its keys tell the input's rows apart already. */
   private static boolean hasOneRowEach(Plan.Aggregate groups, Set<Integer> columns) {
+    return !groups.phase().takesStates() && isUnique(groups.input(), grouped(groups, columns));
+  }
+
+  /** The input's columns that are its keys at these places. */
+  private static Set<Integer> grouped(Plan.Aggregate groups, Set<Integer> places) {
     List<Expr> keys = groups.keys();
-    return !groups.phase().takesStates()
-        && isUnique(
-            groups.input(),
-            columns(columns.stream().filter(at -> at >= 0 && at < keys.size()).map(keys::get)));
+    return columns(places.stream().filter(at -> at >= 0 && at < keys.size()).map(keys::get));
   }
 
   private static boolean isUniqueJoin(Plan.Join join, Set<Integer> columns) {

@@ -25,8 +25,22 @@ import winnow.verdict.round.Report;
 /** An extent that this node writes: its pieces from being sent until they are numbered. */
 final class OpenExtent implements Replication.Listener {
   private static final long RETRY_MILLIS = 100;
+  private static final long FAST_MILLIS = 60_000;
 
-  private record Placed(StatementPiece piece, int endRow, long sentMillis) {}
+  private static final class Placed {
+    final StatementPiece piece;
+    final int endRow;
+    final long sentMillis;
+
+    /** From being sent to being on all holders. */
+    long durableMillis;
+
+    Placed(StatementPiece piece, int endRow, long sentMillis) {
+      this.piece = piece;
+      this.endRow = endRow;
+      this.sentMillis = sentMillis;
+    }
+  }
 
   private final WriterContext context;
   private final long table;
@@ -135,6 +149,13 @@ final class OpenExtent implements Replication.Listener {
         Math.max(roundsShare, age / limits.ageMillisAt(rows)));
   }
 
+  /** Whether rows have filled half of it within a minute. */
+  boolean fillsFast() {
+    Limits limits = context.limits();
+    return context.host().nowMillis() - firstRowMillis < FAST_MILLIS
+        && (2L * rows >= limits.rows() || 2 * bytes >= limits.bytes());
+  }
+
   boolean takes(StatementPiece piece) {
     return !closing && (rows == 0 || (piece.columns() == columns && fullness() < 1));
   }
@@ -218,7 +239,7 @@ final class OpenExtent implements Replication.Listener {
 
   /** Takes back the pieces that are not numbered, in order. */
   List<StatementPiece> withdraw() {
-    List<StatementPiece> pieces = unnumbered.stream().map(Placed::piece).toList();
+    List<StatementPiece> pieces = unnumbered.stream().map(placed -> placed.piece).toList();
     unnumbered.clear();
     return pieces;
   }
@@ -248,6 +269,12 @@ final class OpenExtent implements Replication.Listener {
 
   @Override
   public void durable(int length) {
+    for (Placed placed : unnumbered.reversed()) {
+      if (placed.endRow <= durableRows) {
+        break;
+      }
+      placed.durableMillis = context.host().nowMillis() - placed.sentMillis;
+    }
     durableRows = length;
     report();
     context.atomicWrites().pump();
@@ -266,7 +293,7 @@ final class OpenExtent implements Replication.Listener {
     int[] boundaries =
         unnumbered.stream()
             .takeWhile(placed -> placed.endRow <= durableRows && !placed.piece.isAtomicWrite())
-            .mapToInt(Placed::endRow)
+            .mapToInt(placed -> placed.endRow)
             .toArray();
     if (boundaries.length > 0 && boundaries[boundaries.length - 1] > reportedRows) {
       reportedRows = boundaries[boundaries.length - 1];
@@ -318,7 +345,7 @@ final class OpenExtent implements Replication.Listener {
           part.write().listener().numbered(part.table(), endSeq);
         }
         context.feeds().numbered(part.source(), id, end - part.rows(), end, endSeq);
-        context.admitted().numbered(part, endSeq, context.host().nowMillis());
+        context.admitted().numbered(part, endSeq, placed.durableMillis, context.host().nowMillis());
       }
     }
     if (!unnumbered.isEmpty()

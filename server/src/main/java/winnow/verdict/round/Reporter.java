@@ -38,12 +38,15 @@ final class Reporter implements Reports {
   private static final long UNHURRIED_MILLIS = 20;
 
   /** How often a node that gets reports is asked how far behind it is. */
-  private static final long ECHO_MILLIS = 250;
+  private static final long ECHO_MILLIS = 500;
 
   /** A delay up to this is the way there and back, and no queue. */
   private static final long PROMPT_MILLIS = 100;
 
   private static final long LONGEST_HOLD_MILLIS = 1000;
+
+  /** Patience stretches it. */
+  private static final long SILENT_MILLIS = 125;
 
   /** It is answered once the reports that were sent before it have been taken up. */
   record Echo() implements Request<Boolean> {
@@ -71,7 +74,7 @@ final class Reporter implements Reports {
   private final AnswerTimes delays;
   private final ReportBuffer fresh;
   private final ReportBuffer relayed;
-  private long relayedAtEntry;
+  private long relayedMillis = Long.MIN_VALUE / 2;
   private @Nullable Cluster cluster;
 
   private Pace pace;
@@ -86,7 +89,7 @@ final class Reporter implements Reports {
     this.loop = loop;
     this.routes = new Routes(host, ledger);
     this.delays = new AnswerTimes(host.patience()::awakeMillis, ECHO_MILLIS);
-    this.fresh = new ReportBuffer(host, loop, reports -> send(reports, 0));
+    this.fresh = new ReportBuffer(host, loop, this::sendFresh);
     this.relayed = new ReportBuffer(host, loop, this::sendRelayed);
     host.network().serve(Echo.class, loop, (_, _) -> CompletableFuture.completedFuture(true));
     this.pace = Pace.of(ledger.state().cluster(), host.settings());
@@ -107,8 +110,7 @@ final class Reporter implements Reports {
     }
     loop.execute(
         () -> {
-          int relay = routes.seating().relayOf(ledger.self());
-          fresh.add(List.of(report), holdMillis(relay == ledger.self() ? ledger.leader() : relay));
+          fresh.add(List.of(report), ledger.leads() ? 0 : holdMillis(ownRelay()));
           remember(report);
         });
   }
@@ -167,7 +169,7 @@ final class Reporter implements Reports {
 
   /** A node that is not asked, or whose answers cannot come, would keep its delay for ever. */
   private long holdMillis(int node) {
-    if (routes.isDirect() || !routes.seemsUp(node)) {
+    if (routes.isDirect() || !(node == ledger.leader() ? routes.seemsUp(node) : answers(node))) {
       return 0;
     }
     return Math.clamp(2 * (delays.millis(node) - PROMPT_MILLIS), 0, LONGEST_HOLD_MILLIS);
@@ -175,6 +177,25 @@ final class Reporter implements Reports {
 
   private void sendAndTime(int node, Bundle bundle) {
     host.network().send(node, bundle);
+    time(node);
+  }
+
+  /**
+   * A node that was prompt and then falls silent has stopped, and its links would take seconds to
+   * show that. One that is overrun has been slow before, and going round it would only add work.
+   */
+  private boolean answers(int node) {
+    boolean stopped =
+        delays.lastMillis(node) <= PROMPT_MILLIS
+            && delays.millis(node) > host.patience().millis(SILENT_MILLIS);
+    if (stopped) {
+      // The question may have been lost.
+      time(node);
+    }
+    return !stopped && routes.seemsUp(node);
+  }
+
+  private void time(int node) {
     Runnable answered = routes.isDirect() || node == ledger.self() ? null : delays.ask(node);
     if (answered != null) {
       var echo = host.network().call(node, new Echo(), AnswerTimes.TIMEOUT_MILLIS);
@@ -229,6 +250,20 @@ final class Reporter implements Reports {
     };
   }
 
+  /** A voter's reports join its row's too, or the leader would get a dozen more streams. */
+  private int ownRelay() {
+    return routes.seating().relayOfRowOf(ledger.self());
+  }
+
+  private void sendFresh(List<Report> reports) {
+    int relay = ownRelay();
+    if (routes.isDirect() || ledger.leads() || !answers(relay)) {
+      send(reports, 0);
+    } else {
+      sendAndTime(relay, new Bundle.ToRelay(reports));
+    }
+  }
+
   /** Every other repeat goes another way, so that a stuck relay costs one delay. */
   private void send(List<Report> reports, int attempt) {
     Seating seating = routes.seating();
@@ -245,7 +280,7 @@ final class Reporter implements Reports {
             attempt,
             new Bundle.ToRelay(reports));
       }
-    } else if ((attempt % 2 == 0 && routes.seemsUp(relay))
+    } else if ((attempt % 2 == 0 && answers(relay))
         || !sendToOneOf(
             Routes.standInsForRelay(seating, ledger.self()),
             attempt / 2 % 2,
@@ -257,35 +292,42 @@ final class Reporter implements Reports {
   private boolean sendToOneOf(List<Integer> nodes, int turn, Bundle bundle) {
     List<Integer> others =
         nodes.stream()
-            .filter(id -> id != ledger.self() && id != ledger.leader() && routes.seemsUp(id))
+            .filter(id -> id != ledger.self() && id != ledger.leader() && answers(id))
             .toList();
     if (!others.isEmpty()) {
-      host.network().send(others.get(Math.floorMod(turn, others.size())), bundle);
+      sendAndTime(others.get(Math.floorMod(turn, others.size())), bundle);
     }
     return !others.isEmpty();
   }
 
   private void sendToRelay(List<Report> reports) {
     int relay = routes.seating().relayOf(ledger.self());
-    sendAndTime(routes.seemsUp(relay) ? relay : ledger.self(), new Bundle.ToRelay(reports));
+    sendAndTime(answers(relay) ? relay : ledger.self(), new Bundle.ToRelay(reports));
   }
 
   /**
-   * Writers wait for their reports, so those go on at once, but only once for each entry that
-   * arrives. A leader that is slow to make entries so gets few messages.
+   * The leader uses writers' reports once a round, so they go on at once only after a pause. While
+   * a round is open, most can leave with its verdicts. Those wait for the rest of their row's, and
+   * for longer if their round is covered.
    */
   private void relay(List<Report> reports) {
-    boolean hurried =
-        pace().cutMillis() > 0
-            && ledger.replica().position() > relayedAtEntry
-            && reports.stream().anyMatch(report -> !(report instanceof Report.Verdict));
-    relayedAtEntry = hurried ? ledger.replica().position() : relayedAtEntry;
-    long waitMillis = hurried ? 0 : Math.min(GATHER_MILLIS, pace.leastMillis() / 4);
+    LedgerState state = ledger.state();
+    long gapMillis = pace().mostMillis() / (state.order().uncovered().isEmpty() ? 4 : 2);
+    long waitMillis = gapMillis;
+    for (Report report : reports) {
+      if (!(report instanceof Report.Verdict)) {
+        waitMillis =
+            Math.min(waitMillis, Math.max(0, relayedMillis + gapMillis - host.nowMillis()));
+      } else if (!isSettled(report, state)) {
+        waitMillis = Math.min(waitMillis, Math.min(GATHER_MILLIS, pace.mostMillis() / 8));
+      }
+    }
     relayed.add(reports, Math.max(waitMillis, holdMillis(ledger.leader())));
   }
 
   /** A relay that reaches all but the leader still counts as up, so its row goes on using it. */
   private void sendRelayed(List<Report> reports) {
+    relayedMillis = host.nowMillis();
     sendToLeader(reports);
     if (host.network().suspects(ledger.leader())) {
       sendToOneOf(ledger.state().cluster().voters(), detours++, new Bundle.ToVoter(reports));
@@ -303,6 +345,8 @@ final class Reporter implements Reports {
     Cluster current = ledger.state().cluster();
     if (current != cluster) {
       cluster = current;
+      // A question that an absence left open says nothing of the queue afterwards.
+      delays.forget(node -> !current.isUp(node) || current.isRestarting(ledger.self()));
       pace = Pace.of(current, host.settings());
     }
     return pace;

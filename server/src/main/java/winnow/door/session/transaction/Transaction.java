@@ -1,6 +1,7 @@
 package winnow.door.session.transaction;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
@@ -113,10 +115,52 @@ public final class Transaction {
     }
   }
 
-  /** Notes that the rows of a query, which read at this watermark, have gone into a table. */
-  public void noteCopy(Table copy, QueryEngine.Prepared query, long wholeFrom, long readAt) {
-    Catalog catalog = node.ledger().state().catalog();
-    copied = copied.with(copied.added().afterCopy(copy, query, wholeFrom, readAt, catalog));
+  /** Notes that so many rows of a query, which read at this watermark, have gone into a table. */
+  public void noteCopy(
+      Table copy, QueryEngine.Prepared query, long count, long wholeFrom, long readAt) {
+    LedgerState state = node.ledger().state();
+    copied =
+        copied.with(
+            copied.added().afterCopy(copy, query, wholeFrom, readAt, state.catalog()),
+            copied.forSinks().after(copy, query, count, readAt, state));
+  }
+
+  /** Whether another connection has dropped a column that its reads or its earlier rows have. */
+  public boolean hasLostColumn(long table, int position) {
+    Table real = node.ledger().state().catalog().table(table);
+    if (real == null || position >= real.fields().size() || isInUse(real, position)) {
+      return false;
+    }
+    // The column that a widening adds has no name, and was never in use.
+    Field dropped = real.fields().get(position);
+    return (isPinned() && !dropped.name().isEmpty() && dropped.outlasts(watermark - 1))
+        || (rows != null
+            && rows.writtenTables().stream()
+                .anyMatch(earlier -> earlier.id() == table && isInUse(earlier, position)));
+  }
+
+  /** Whether another table has had this one's name, and other columns, when it read that. */
+  public boolean hasReadOtherColumns(Table table) {
+    Catalog real = node.ledger().state().catalog();
+    for (Map.Entry<Long, Long> read : copied.read().entrySet()) {
+      if (read.getKey() != table.id()
+          && read.getValue() < PastNames.namedSince(real, table.name())
+          && real.objects().past().names().hasMeant(table.name(), read.getKey())) {
+        Table earlier = real.table(read.getKey());
+        if (earlier == null || Collections.indexOfSubList(names(table), names(earlier)) != 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static List<String> names(Table table) {
+    return table.visible().fields().stream().map(Field::name).toList();
+  }
+
+  private static boolean isInUse(Table table, int position) {
+    return position < table.fields().size() && !table.fields().get(position).isDropped();
   }
 
   public void noteStored() {
@@ -328,8 +372,7 @@ public final class Transaction {
             && !session.variables().haveChanged();
     long id = onlyRows ? written().iterator().next() : 0;
     List<PendingRows.Chunk> chunks = onlyRows ? rows().chunks().get(id) : null;
-    long bytes = chunks == null ? 0 : RowCommit.bytes(chunks);
-    if (chunks == null || bytes > RowCommit.SMALL_BYTES) {
+    if (chunks == null || RowCommit.bytes(chunks) > RowCommit.SMALL_BYTES) {
       sync();
       return null;
     }
@@ -338,13 +381,19 @@ public final class Transaction {
       if (table == null) {
         throw Conflicts.droppedMeanwhile();
       }
-      RowCommit writer = new RowCommit(node, session.id(), rows, permit(), RowWrite.Listener.NONE);
+      RowWrite.Permit permit = permit();
       long timeoutMillis =
           LongStream.of(session.variables().timeoutMillis(), Backend.currentLimitMillis())
               .filter(limit -> limit > 0)
               .min()
               .orElse(0);
-      return pipelined.start(id, bytes, timeoutMillis, whole -> writer.start(table, chunks, whole));
+      return pipelined.start(
+          id,
+          chunks,
+          timeoutMillis,
+          (whole, listener) ->
+              new RowCommit(node, session.id(), rows, permit, listener)
+                  .start(table, chunks, whole));
     } finally {
       finish(true);
     }
@@ -545,11 +594,7 @@ public final class Transaction {
     try {
       pipelined.awaitTurn();
       if (!copied.added().links().isEmpty() && session.variables().checksCopies()) {
-        LedgerState real = node.ledger().state();
-        Swaps.checkRefills(real, copied.added().links().values());
-        if (!real.sinks().isEmpty()) {
-          Swaps.checkSinks(real, changes.over(real).catalog(), copied.added().links().values());
-        }
+        Swaps.checkRefills(node.ledger().state(), copied.added().links().values());
       }
       if (changes.size() > 0) {
         changes.relyOn(premisesOfRows());
@@ -584,7 +629,10 @@ public final class Transaction {
   private void storeBy(RowCommit writer) {
     try {
       Commit commit = new Commit(node, changes, rows, writer, session.variables().atomic());
-      readAtLeast(commit.run(status != TransactionStatus.IDLE));
+      LongSupplier run = () -> commit.run(status != TransactionStatus.IDLE);
+      readAtLeast(copied.forSinks().around(node, changes, session.variables().checksCopies(), run));
+      // An implicit transaction may store again, and a copy must count once.
+      copied = copied.with(copied.added(), CopiesForSinks.NONE);
     } catch (WinnowException failure) {
       if (failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
         node.backends().locks().noteUnanswered(session.id(), writer.unanswered());

@@ -10,6 +10,8 @@ import winnow.base.host.Host;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.ProjectionCommand;
+import winnow.cluster.overlay.Routes;
+import winnow.query.plan.Plan;
 import winnow.query.projection.GroupKeepers;
 
 /**
@@ -32,6 +34,18 @@ final class LearningBudget {
    * Nor more than this part of one machine, which also has the slice's readers and its own rows.
    */
   private static final double SLICE_OF_MACHINE = 0.25;
+
+  /** Rows and readers grow with the cluster, and one keeper can serve those of so many machines. */
+  private static final int MACHINES_PER_SLICE = 12;
+
+  /** With more, most of a keeper's cost of a read is that of the call, which no slice spares it. */
+  private static final int MOST_SLICES_FOR_TRAFFIC = 16;
+
+  /** The groups that grow with a table fill a slice once so many machines are full of its rows. */
+  private static final double MACHINES_PER_GROWING_SLICE = 7;
+
+  /** A smaller slice would cost its readers more in calls than it spares its keeper. */
+  private static final long LEAST_SLICE_BYTES = 8 << 10;
 
   /** No projection is learnt that would take more than this part of the budget alone. */
   private static final double MOST_CPU_OF_ONE = 1.0 / 3;
@@ -61,8 +75,39 @@ final class LearningBudget {
     return diskShare <= 0 || cpuShare <= 0;
   }
 
+  /**
+   * Those of one that is being learnt. More slices mean another read of all history, so in a large
+   * cluster one that grows with its table has them from the start.
+   */
+  int slicesFor(Plan.Mode mode, Estimate estimate, double cores, Cluster cluster) {
+    long bytes = estimate.likelyBytes();
+    int coming = powerOfTwo((double) GroupKeepers.machines(cluster) / MACHINES_PER_GROWING_SLICE);
+    return Math.max(
+        slicesFor(mode, bytes, cores, cluster),
+        estimate.growsWithTable() ? aheadOfNeed(coming, mode, bytes, cluster) : 1);
+  }
+
+  /**
+   * The most that its size, its upkeep or the cluster's traffic calls for. A quiet hour tells
+   * nothing of a peak, and more slices would come too late for that.
+   */
+  int slicesFor(Plan.Mode mode, long bytes, double cores, Cluster cluster) {
+    long forTraffic =
+        Math.min(GroupKeepers.machines(cluster) / MACHINES_PER_SLICE, MOST_SLICES_FOR_TRAFFIC);
+    return Math.max(
+        slicesFor(bytes, cores, cluster), aheadOfNeed(forTraffic, mode, bytes, cluster));
+  }
+
+  /** Only slices that take split steps are cheap. Each other one asks all holders by itself. */
+  private static int aheadOfNeed(long slices, Plan.Mode mode, long bytes, Cluster cluster) {
+    return mode == Plan.Mode.WINNERS && cluster.active().size() > Routes.SMALL_MEMBERS
+        ? Integer.highestOneBit(
+            Math.clamp(Math.min(slices, bytes / LEAST_SLICE_BYTES), 1, MOST_SLICES))
+        : 1;
+  }
+
   /** Once every node has a copy of a slice, more slices spread the bytes no further. */
-  int slicesFor(long bytes, double cores, Cluster cluster) {
+  private int slicesFor(long bytes, double cores, Cluster cluster) {
     long sliceBytes = SLICE_BYTES_PER_RUN_ROW * host.settings().getInt(Setting.PROJECTION_RUN_ROWS);
     int forBytes =
         Math.min(

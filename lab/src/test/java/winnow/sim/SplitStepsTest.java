@@ -1,0 +1,54 @@
+package winnow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The slices of a projection get their new groups from its standbys, in a large cluster. */
+class SplitStepsTest {
+  private static final int SLICES = 4;
+
+  /** A round has several stretches. */
+  private final KeptCounts kept = new KeptCounts(500, SLICES, 65_536);
+
+  @Test
+  void noSliceAsksTheHoldersItselfEvenIfSplittersAreLostOrStandStill() {
+    double ownReads = kept.steps("shared", "long", "gap");
+    List<KeptCounts.Answer> answers = kept.readFor(1500);
+    List<SimNode> harmed =
+        List.of(kept.node(kept.keepers.get(0).get(1)), kept.node(kept.keepers.get(2).get(2)));
+    kept.run.keepOff(harmed);
+    harmed.getFirst().kill();
+    harmed.getLast().pause(150_000);
+    answers.addAll(kept.readFor(4000));
+    assertThat(kept.steps("shared", "long", "gap")).isEqualTo(ownReads);
+    assertThat(kept.steps("split")).isGreaterThan(10 * SLICES);
+    kept.check(answers);
+  }
+
+  /** It is paused too briefly for the cluster to mark it. */
+  @Test
+  void aSplitterThatWasOutrunIsGoneRound() {
+    SimNode slow = kept.node(kept.keepers.get(1).get(1));
+    kept.run.keepOff(List.of(slow));
+    slow.pause(1200);
+    List<KeptCounts.Answer> answers = kept.readFor(2000);
+    slow.pause(1200);
+    for (KeptCounts.Answer answer : kept.readFor(1000).subList(0, 10)) {
+      assertThat(answer.groups()).isDone();
+    }
+    kept.check(answers);
+  }
+
+  @Test
+  void aKeeperThatFellFarBehindComesBackToThem() {
+    kept.node(kept.keepers.get(1).getFirst()).pause(7000);
+    kept.run.world.runFor(15_000);
+    List<KeptCounts.Answer> answers = kept.readFor(2000);
+    double ownReads = kept.steps("shared", "long", "gap");
+    answers.addAll(kept.readFor(1000));
+    assertThat(kept.steps("shared", "long", "gap")).isEqualTo(ownReads);
+    kept.check(answers);
+  }
+}
