@@ -23,9 +23,11 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [A newcomer counts only once it works](joining.md)
 - [Coming back costs nothing](coming-back.md)
 - [A lost zone](lost-zone.md)
+- [A lost zone under load](lost-zone-under-load.md)
 - [The waits of a failover, one by one](failover-waits.md)
 - [Quick cuts](quick-cuts.md)
 - [From durable to readable in one ledger entry](round-path.md)
+- [The leader's work in a large cluster](leaders-work.md)
 - [The catalog's identities and past](catalog-past.md)
 - [Columns change, and stored rows do not](changed-columns.md)
 - [Tables from before an upgrade](old-tables.md)
@@ -47,6 +49,8 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [The fixed cost of a statement, and what caps the unpaced rate](fixed-costs.md)
 - [The path of a small statement](statement-path.md)
 - [Feeds that await each statement](eager-feeds.md)
+- [Why the heaviest feed fell behind on an idle cluster](slow-acknowledgements.md)
+- [A writer's appends start slowly](slow-start.md)
 - [Judging while rows are synced](short-rounds.md)
 - [One connection that awaits large statements](large-statements.md)
 - [Feeds behind a full disk queue](feeds-on-a-full-disk-queue.md)
@@ -106,6 +110,7 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [Materialized views are runs of groups on two keepers](materialized-views.md)
 - [Projections are learnt from the shapes of queries](projections.md)
 - [How keepers keep projections up to date](projection-steps.md)
+- [A large cluster splits its new groups once, and a late keeper makes no more work](split-steps.md)
 - [A query finds a projection by what it computes, and races its keepers](projection-reads.md)
 - [What a learnt report costs, by segments and by nodes](report-costs.md)
 - [An index is a projection of where each value lies](indexes.md)
@@ -160,6 +165,7 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [Scale: what broke on the way to 600 nodes](scale.md)
 - [A tenth of the full size](sixty-machines.md)
 - [Projections on 60 machines, and at full size](projections-on-many-machines.md)
+- [Climbing to the full size: where the time goes now](climbing-to-full-size.md)
 - [A tenth of the cluster, with the hardest keys](tenth-with-random-keys.md)
 - [The whole cluster: 40 billion rows](whole-cluster.md)
 - [Earlier runs on many machines: their figures](earlier-large-runs.md)
@@ -169,6 +175,7 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [Each node judges whether it lags](slow-machines.md)
 - [Partial partitions](partial-partitions.md)
 - [A cold cluster under sudden load](cold-start.md)
+- [Cold nodes on one core](cold-nodes-on-one-core.md)
 - [A cold node's first reports](cold-reports.md)
 - [A rehearsal before the first row](rehearsal.md)
 

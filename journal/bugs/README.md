@@ -206,7 +206,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | B5 | [A record of a superseded row was served after a bit of it had flipped](spoiled-supersession-is-served.md) | Mended | |
 | New | [A move back to an earlier store put cold rows out of reach](move-back-strands-cold-rows.md) | Mended | |
 | New | [An upgrade rejected old entries, and deleted their logs](released-fields-waited-for-a-level.md) | Mended | No release had it. |
-| New | [A following job fell far behind on overloaded cores](late-rows-on-four-cores.md) | In part | The worst lag remains, and R1 is still slower there than in 0.7.0. |
+| New | [A following job fell far behind on overloaded cores](late-rows-on-four-cores.md) | In part | The lag is mended. R1 is still slower there than in 0.7.0. |
 | New | [A dropped column's values came back in Iceberg, under another name](lake-field-id-given-again.md) | Mended | No release had it. |
 | New | [After a restore, an Iceberg table got keys twice](lake-duplicates-after-restore.md) | Mended | No release had it. |
 | New | [A backup to `user@host:dir` went to a local folder, and let rows expire](backup-to-a-remote-path.md) | Mended | |
@@ -247,7 +247,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A restored view was taken for a learnt projection](restored-view-taken-for-learnt.md) | Mended | |
 | New | [A voter that was resumed from saved memory took itself for current](resumed-voter-takes-itself-for-current.md) | In part | Short gaps go unnoticed. |
 | New | [A second header was stored, and the rows below it got swapped columns](second-header-spelled-otherwise.md) | Mended | |
-| New | [Sinks lost rows at a swap, and repeated a table once Kafka had forgotten their position](sinks-lose-rows-at-a-swap.md) | In part | Rows that were fed to the copy are left out. |
+| New | [Sinks lost rows at a swap, and repeated a table once Kafka had forgotten their position](sinks-lose-rows-at-a-swap.md) | Mended | |
 | New | [With slow disk reads, a closing ended every node that took small statements](slow-reads-end-a-writer.md) | Mended | |
 | New | [A slow store was taken for a silent one](slow-store-taken-for-silent.md) | Mended | |
 | New | [Spoiled maxima let resends win on a lone node](spoiled-maxima-on-a-lone-node.md) | Mended | |
@@ -269,5 +269,16 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [`--where` switched off two checks](where-hides-doubts.md) | Mended | |
 | New | [An Iceberg sink of wide rows ended one node after another, and one of huge rows stalled](wide-lake-sink-ends-nodes.md) | Mended | |
 | New | [One wide report over a view ended up to all nodes](wide-report-ends-keepers.md) | Mended | |
+| New | [An open transaction's values moved into other columns](block-shifts-values-after-a-drop.md) | Mended | |
+| New | [Three ways in which rows could expire that the bucket did not have](bucket-losses-are-forgotten.md) | Mended | |
+| New | [Merges filled a keeper's memory while readers held their parts](merges-filled-a-keeper.md) | Mended | |
+| New | [Reports waited for a paused relay](reports-wait-for-a-paused-relay.md) | Mended | |
+| New | [`RETURNING` failed after its rows were stored, if the table had just been renamed](returning-fails-after-a-rename.md) | Mended | |
+| New | [A distance from the first row passed the check of positions](shifted-first-row-passes-as-the-end.md) | Mended | |
+| New | [A simulated leader could be cut off from its own commit](simulated-leader-misses-its-commit.md) | Mended | |
+| New | [A sink went on from a position that no longer stood for its rows](sink-trusts-its-targets-position.md) | Mended | |
+| New | [A sink's successor took new rows for copies, and copies for new rows](sinks-miscount-copied-rows.md) | Mended | |
+| New | [Some slices were made by their keepers alone](slices-without-builders.md) | Mended | |
+| New | [Widening a column changed a view's answer](widening-changes-a-view.md) | Mended | |
 
 Seen once and unexplained: [a slow survey after a power loss](slow-survey-after-power-loss.md).
