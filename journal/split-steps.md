@@ -126,3 +126,10 @@ By then the standby had merged the run that ended at their watermark, so they go
 | **A splitter that another has outrun is gone round for 30 s** | Each keeper finds that out once, and all turn to the same next one. |
 
 These three changes were tested only in the simulator. A read of a past day still waits for a step: knowing that the day is unchanged takes the same calls to the splitters.
+
+## What is left
+
+On 431 cold machines, a run from before those three changes took the full rate of rows into an empty table. Reports were late for 50 s. In the last quarter R2 took 0.5 s at the median and 2.1 at p99, R5 0.3 and 0.9, and R3 0.9 at the median.
+In one window of that run keepers still took 20 long steps a second beside 219 split ones, and holders got at least 5,500 requests a second. No meter tells whether those slices were behind, or their splitters had failed.
+
+Small clusters take no split steps. The cold start with 10,000 segments, on four cores and once each, had a longest wait of 28 s against 29 before, and a worst p99 in the last quarter of 225 ms against 297.
