@@ -52,8 +52,10 @@ Together, one run each:
 | 60 | Before, with 30 and 300 active readers | 12%, 8% | 270, 320 |
 | 60 | After, warm | 48% | 220 to 240 |
 | 200 | After: cold, a rush, the bulk load | 52%, 59%, 44% | 250, 270 |
+| 431 | After, on a slow machine that also took a feed: cold, the bulk load | **17%, 10%** | Not read |
 
-The second "before" had the batches and the pollers already. So the leader is near half of its core, and a statement near twice its limit.
+The second "before" had the batches and the pollers already. So up to 200 machines the leader is near half of its core, and a statement near twice its limit.
+On 431 it handled about 1,900 messages a second, hardly more than on 200. But they cost its machine 0.4 ms each, and the host took another 10 to 15%. **There the aim is missed.**
 
 ## Where a round's time goes
 
@@ -81,6 +83,8 @@ In half of the rounds, coverage waited for the commit that opened the next round
 ## What stands in the way
 
 - **Which voter leads is still chance.** One whose host took a quarter of its core was 2% idle, and statements took 600 to 900 ms. It is not marked as lagging, since its timers are on time.
+  A hand-over at high processor use was not built: a new leader is busy with compiling, and could pass the lead on for ever.
+- In the load on 431 machines the leader sent 7 MB a second of entries. By arithmetic those are mostly losers, once for each relay and twice for each voter. A second level of relays would save most of that.
 - Coverage and the next round wait for each other's commits. Opening a second small round only when the first is unusually late would spare that.
 - An idle node of the 60 used 7% of its core: 0.9 for the compiler, 2.6 in the kernel, and the rest on a dozen timers, none over 0.5. Nothing was done about it.
 - `StatementFloodTest` and `LostMessagesTest` have margins of about a second. In the second, the watermark stands because every writer waits for a lost append.
