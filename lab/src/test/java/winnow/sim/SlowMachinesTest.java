@@ -180,7 +180,8 @@ class SlowMachinesTest {
             (command, _) -> {
               if (command instanceof MemberCommand.SetLagging mark
                   && mark.cause() != null
-                  && mark.cause() != Member.LagCause.LEADING) {
+                  && mark.cause() != Member.LagCause.LEADING
+                  && mark.cause() != Member.LagCause.FULL) {
                 marked.add(mark.member());
               }
             });

@@ -27,7 +27,7 @@ public final class LagWatch {
   private static final long LEAST_GAP_MILLIS = 30;
 
   private static final long MOST_GAP_MILLIS = 130;
-  private static final int LEADING_LEVEL = 4;
+  private static final int BUSY_MARKS_LEVEL = 4;
   private static final Logger LOG = LoggerFactory.getLogger(LagWatch.class);
 
   private final Host host;
@@ -35,6 +35,7 @@ public final class LagWatch {
   private final Loop loop;
   private final RandomGenerator random;
   private final LagJudge judge;
+  private final FullnessJudge fullness;
   private final PeerProbes peers;
   private final DiskProbe disk;
   private final ProcessorLoad load;
@@ -52,6 +53,7 @@ public final class LagWatch {
             host.settings().getLong(Setting.LEDGER_LAG_MS),
             self == null ? null : self.slowness(),
             host.nowMillis());
+    fullness = new FullnessJudge(host.nowMillis());
     load = new ProcessorLoad(host);
     peers =
         PeerProbes.start(
@@ -82,16 +84,32 @@ public final class LagWatch {
         load.isOverload(peers.mostBusyPercent()),
         host.patience().isLargeCluster(),
         now);
+    fullness.note(load.percent(), peers.usualBusyPercent(), now);
     lookLater();
-    leadsBusily = leadsAsWorker() && (leadsBusily || load.isTooBusyToLeadAndWork());
-    publish(judge.cause() == null && leadsBusily ? Member.LagCause.LEADING : judge.cause());
+    leadsBusily =
+        ledger.leader() == ledger.self()
+            && isWorkerOfLargeCluster()
+            && (leadsBusily || load.isTooBusyToLeadAndWork());
+    publish(cause());
   }
 
-  /** Whether this node leads a large cluster that is still too small to spare its voters. */
-  private boolean leadsAsWorker() {
-    return ledger.leader() == ledger.self()
-        && host.patience().isLargeCluster()
-        && ledger.state().releases().level() >= LEADING_LEVEL
+  private Member.@Nullable LagCause cause() {
+    if (judge.cause() != null) {
+      return judge.cause();
+    } else if (leadsBusily) {
+      return Member.LagCause.LEADING;
+    }
+    return fullness.isFull()
+            && isWorkerOfLargeCluster()
+            && ledger.state().cluster().mayMark(ledger.self(), Member.LagCause.FULL)
+        ? Member.LagCause.FULL
+        : null;
+  }
+
+  /** A voter is a worker too, while the cluster is too small to spare it. */
+  private boolean isWorkerOfLargeCluster() {
+    return host.patience().isLargeCluster()
+        && ledger.state().releases().level() >= BUSY_MARKS_LEVEL
         && !Seating.of(ledger.state().cluster()).isSpared(ledger.self());
   }
 
@@ -102,13 +120,15 @@ public final class LagWatch {
         || self == null
         || self.phase() == Member.Phase.RETIRED
         || self.lagging() == cause
-        || (cause != null && !cluster.mayLag(self.id()))) {
+        || (cause != null && !cluster.mayMark(self.id(), cause))) {
       return;
     }
     if (cause == null) {
       LOG.info("This node keeps up with its peers again");
     } else if (cause == Member.LagCause.LEADING) {
       LOG.info("Leading keeps this node busy, so rows, keys and reads go round it");
+    } else if (cause == Member.LagCause.FULL) {
+      LOG.info("This node is far busier than its peers, so projections and scans go round it");
     } else {
       LOG.warn(
           "This node lags, because of its {}: its delays are about {} ms, and its peers' {} ms",

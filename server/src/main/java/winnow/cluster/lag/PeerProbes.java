@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -131,6 +132,12 @@ final class PeerProbes {
 
   int mostBusyPercent() {
     return readings().mapToInt(last -> last.vitals.busyPercent).max().orElse(0);
+  }
+
+  /** The second-busiest peer's load, since one other may be full too. */
+  OptionalInt usualBusyPercent() {
+    int[] loads = readings().mapToInt(last -> last.vitals.busyPercent).sorted().toArray();
+    return loads.length < PEERS - 1 ? OptionalInt.empty() : OptionalInt.of(loads[loads.length - 2]);
   }
 
   private Stream<Reading> readings() {

@@ -87,7 +87,29 @@ public record Cluster(
    */
   public boolean lags(int memberId) {
     Member member = members.get(memberId);
-    return member != null && (member.lagging() != null || member.restarting()) && isUp(memberId);
+    return member != null
+        && ((member.lagging() != null && member.lagging() != Member.LagCause.FULL)
+            || member.restarting())
+        && isUp(memberId);
+  }
+
+  /**
+   * Whether a member's cores stay busy while most others have room. It does not {@link #lags lag},
+   * and keeps its rows and keys. Others only take the work for which they have the data already.
+   */
+  public boolean isFull(int memberId) {
+    Member member = members.get(memberId);
+    return member != null && member.lagging() == Member.LagCause.FULL;
+  }
+
+  /** Whether there is room for such a mark. A tenth may be full, besides those that lag. */
+  public boolean mayMark(int memberId, Member.LagCause cause) {
+    return cause != Member.LagCause.FULL
+        ? mayLag(memberId)
+        : active.stream()
+                .filter(other -> other.id() != memberId && other.up() && isFull(other.id()))
+                .count()
+            < active.size() / MEMBERS_PER_LAGGARD;
   }
 
   /** Whether a member lags for another cause than that it leads. It should then not lead. */

@@ -71,7 +71,9 @@ public record Member(
     DISK,
     NETWORK,
     /** Nothing is wrong with it, but leading a large cluster keeps it busy. */
-    LEADING;
+    LEADING,
+    /** It keeps up, but has no time to spare: see {@link Cluster#isFull}. */
+    FULL;
 
     public String word() {
       return name().toLowerCase(Locale.ROOT);
@@ -87,9 +89,9 @@ public record Member(
     ANYTHING
   }
 
-  /** What is wrong with its machine, if it lags for another cause than that it leads. */
+  /** What is wrong with its machine, if it is marked for another cause than its work. */
   public @Nullable LagCause slowness() {
-    return lagging == LagCause.LEADING ? null : lagging;
+    return lagging == LagCause.LEADING || lagging == LagCause.FULL ? null : lagging;
   }
 
   Member at(Place changed) {

@@ -171,7 +171,7 @@ public sealed interface MemberCommand extends Command {
   record SetLagging(int member, Member.@Nullable LagCause cause) implements MemberCommand {
     @Override
     public LedgerState apply(LedgerState state) {
-      if (cause != null && !state.cluster().mayLag(member)) {
+      if (cause != null && !state.cluster().mayMark(member, cause)) {
         throw new WinnowException(SqlState.WRONG_STATE, "too many nodes lag already");
       }
       return put(state, find(state, member).withLagging(cause));

@@ -37,6 +37,16 @@ public final class GroupKeepers {
 
   /** Those that should keep it now, in the order in which they are asked. */
   public static List<Integer> of(Cluster cluster, Projections.Entry projection, int slice) {
+    return fullLast(cluster, dealt(cluster, projection, slice));
+  }
+
+  /** One that is full leaves the steps and reads to the next, which has its runs. */
+  static List<Integer> fullLast(Cluster cluster, List<Integer> keepers) {
+    return keepers.stream().sorted(Comparator.comparing(cluster::isFull)).toList();
+  }
+
+  /** Those that should keep it now, in their order while none is full. */
+  static List<Integer> dealt(Cluster cluster, Projections.Entry projection, int slice) {
     List<Integer> usual = usual(cluster, projection, slice);
     return of(cluster, projection.layout().shown().table(), slice, projection.slices()).stream()
         .sorted(

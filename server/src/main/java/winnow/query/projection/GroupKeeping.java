@@ -215,7 +215,7 @@ final class GroupKeeping {
     int self = keeper.ledger().self();
     for (int slice = 0; slice < projection.slices(); slice++) {
       String name = GroupKeepers.nameOf(projection.layout(), slice, projection.slices(), state);
-      List<Integer> keepers = GroupKeepers.of(state.cluster(), projection, slice);
+      List<Integer> keepers = GroupKeepers.dealt(state.cluster(), projection, slice);
       if (keepers.contains(self) || kept.containsKey(name) || found.contains(name)) {
         boolean isUsual = GroupKeepers.usual(state.cluster(), projection, slice).contains(self);
         placed.put(name, new Placed(projection, slice, keepers, isUsual));
@@ -253,7 +253,12 @@ final class GroupKeeping {
     KeptSlice slice = kept.get(name);
     if (slice != null) {
       slice.projection = place.projection;
-      slice.keepers = place.keepers;
+      // Making a slice fills any node, and the next would have to start that step again.
+      LedgerState state = keeper.ledger().state();
+      slice.keepers =
+          slice.isNear(state.watermark())
+              ? GroupKeepers.fullLast(state.cluster(), place.keepers)
+              : place.keepers;
     }
   }
 

@@ -64,7 +64,10 @@ final class SplitCall {
         new ArrayDeque<>(
             IntStream.range(0, Math.min(standbys.size(), 2 * MOST_ASKED))
                 .mapToObj(at -> standbys.get(Math.floorMod(stretch + at, standbys.size())))
-                .sorted(Comparator.comparingInt(this::delayRank).thenComparing(this::isOutrun))
+                .sorted(
+                    Comparator.comparingInt(this::delayRank)
+                        .thenComparing(this::isOutrun)
+                        .thenComparing(this::isFull))
                 .limit(MOST_ASKED)
                 .toList());
   }
@@ -88,6 +91,10 @@ final class SplitCall {
 
   private boolean isOutrun(Standby standby) {
     return keeper.nowMillis() < slice.outrunUntilMillis.getOrDefault(standby.node, Long.MIN_VALUE);
+  }
+
+  private boolean isFull(Standby standby) {
+    return keeper.ledger().state().cluster().isFull(standby.node);
   }
 
   /** Completes on the loop. */

@@ -139,7 +139,8 @@ final class ReadPlacement {
     long[] load = loads.get(node);
     if (load == null) {
       int rank = Routes.delayRank(ledger.state().cluster(), network, node);
-      load = new long[] {SUSPECT * (rank == 0 && isSlow.test(node) ? 1 : rank)};
+      boolean isSpared = rank == 0 && (isSlow.test(node) || ledger.state().cluster().isFull(node));
+      load = new long[] {SUSPECT * (isSpared ? 1 : rank)};
       loads.put(node, load);
     }
     return load;
