@@ -8,7 +8,10 @@
 that could not reach a majority. The leader was cut off within such a delay, and so learnt of its own commit only after the cut, 600 ms later. It stamped the rise then.
 In Raft the leader is the one that finds an entry committed. Either it has, and applies the entry whatever its links do, or no node can read the entry yet.
 
-**Fix.** A simulated leader that is still in office applies what was committed, with the same delay, even while it is cut off. No test's seeds, faults or limits changed.
+**Fix.** A simulated leader that is still in office applies its own committed proposals, with the same delay, even while it is cut off. No test's seeds, faults or limits changed.
+
+The first fix let it apply every entry, also those that a test commits from outside. That failed `ScanCoordinatorTest.aReadIsRefusedWithinSeconds…`, whose coordinator
+leads, loses its majority and has not yet heard of the holders. Once it knows them it waits 12 s, because a simulated leader never steps down as a real one does.
 
 **Left open.** A real leader that applies entries over 250 ms later than another voter, while its other threads run, might stamp a rise that much too late. This was not tried.
 

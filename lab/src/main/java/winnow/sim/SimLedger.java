@@ -31,6 +31,9 @@ final class SimLedger implements Ledger {
   private int leader = Network.NOBODY;
   private boolean fetching;
 
+  /** The last entry that this process proposed. */
+  private long ownEntry = -1;
+
   SimLedger(World world, SimHost host) {
     this.world = world;
     this.consensus = world.consensus();
@@ -79,7 +82,11 @@ final class SimLedger implements Ledger {
 
   @Override
   public CompletableFuture<Long> propose(Command command) {
-    return atLeader(() -> consensus.commit(command));
+    return atLeader(
+        () -> {
+          ownEntry = consensus.commit(command);
+          return ownEntry;
+        });
   }
 
   boolean isAlive() {
@@ -100,9 +107,11 @@ final class SimLedger implements Ledger {
   private void fetch() {
     fetching = false;
     SimNode elected = consensus.leader();
-    // Only the leader finds an entry committed, so no cut can hide that from it.
-    boolean committedThem = elected == host.node() && leads();
-    if (elected == null || !(committedThem || consensus.serves(host.node()))) {
+    if (elected == null || !consensus.serves(host.node())) {
+      if (elected == host.node()) {
+        // It has found its own proposals committed, so no cut can hide that from it.
+        advanceTo(Math.min(ownEntry, consensus.position()));
+      }
       followRelay();
       return;
     }
