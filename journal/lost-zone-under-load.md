@@ -3,7 +3,7 @@
 On 600 machines the leader's zone cost [two elections and a standstill of 13.4 s](projections-on-many-machines.md). That run's logs were not kept, so the seconds were traced in three smaller ways:
 
 - 34 real nodes of 300 MB on three cores, at 1,000 rows/s, with Ratis's elections logged. Zones were paused, or cut off by a packet filter.
-- 60 one-core machines with 2.1 billion random keys, at 150,000 rows/s. They ran once, after the first three changes below.
+- 60 one-core machines with 2.1 billion random keys, at 150,000 rows/s. They first ran after the first three changes below.
 - `LateFeedsTest`'s 40 simulated nodes on slow cores, with each second's messages, handshakes and busy time. Its ledger is a model, which elects after 0.7 s and marks the zone after 2.7 s.
 
 ## Until the zone is marked down
@@ -48,6 +48,14 @@ Of the 34 real nodes, cold and on crowded cores, the first found a cut zone sile
 When the zone came back on the 60 machines, the rate halved for 5 s and feeds were up to 4.8 s behind. The logs show one failover.
 One second after a cut of 12 s was healed, the 34 nodes had 500 connections on which TCP had doubled its pause at least twice. A node is back as soon as any one link works, so it is used while others stand.
 Links that are still silent when the ledger shows the return are now opened anew. **That this was the machines' stall is not proved,** and no run compares it with the old code.
+
+A second run on the 60 machines had all changes so far, and 4 billion rows. The cut cost one election and a standstill of 2.0 s, and every row was in time.
+The return still made 1.1% of the step's rows late, on nodes that scans and copies had left no idle time. The simulator then showed two more things, which have not run on machines:
+
+| In the first seconds | Change | Simulated |
+|---|---|---|
+| A node that was cut off suspects all others. So its shards asked no sibling, and had every holder read the keys of the whole absence from raw rows. | Until it has caught up, it asks all siblings that are marked up. | 1,700 readings in the first second became none, and one seed's longest wait went from 5.1 to 3.2 s. |
+| All returned nodes fetched their segments at once, from nodes that were still doing their work. On the machines that was 54 of about 220 MB/s. | They begin 15 s later. | With a first form of it, the watermark stood for 0.8 and 0.5 s, and not 2.1 and 0.9. The longest wait was as before. |
 
 A keeper that returns is the first of its slice at once, and computed all that it had missed while its readers waited. It now copies that from the others, and refuses readers until then.
 That does not end [the slow reads of the past](failover-waits.md#what-is-left): as two of five nodes returned to crowded cores, `latest` still took 2.8 and 4.9 s.

@@ -30,6 +30,9 @@ class ReturnedKeeperTest {
   private static final int NODES = 9;
   private static final long AWAY_MILLIS = 8_000;
 
+  /** It refuses readers until it has asked both other keepers. */
+  private static final long SETTLING_MILLIS = 1_000;
+
   private final ScaleRun run =
       new ScaleRun(1, NODES, Map.of("sim.memoryBytes", String.valueOf(64 << 20)));
   private final Projections.Entry projection;
@@ -92,6 +95,8 @@ class ReturnedKeeperTest {
 
     assertThat(meters.get("winnow.query.groups.steps").counters().stream().map(Counter::count))
         .containsOnly(0.0);
+    run.world.runUntil(() -> !run.state().cluster().isRestarting(first.id()), AWAY_MILLIS);
+    run.world.runFor(SETTLING_MILLIS);
     LedgerState state = run.state();
     List<Batch> groups = run.world.await(KeeperReader.readAll(reader.host(), state, projection));
     assertThat(rowsOf(groups)).isEqualTo(state.watermark());

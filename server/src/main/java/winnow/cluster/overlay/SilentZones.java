@@ -1,5 +1,6 @@
 package winnow.cluster.overlay;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,7 +73,7 @@ final class SilentZones {
   }
 
   void start() {
-    host.network().listen(Hint.class, Runnable::run, (_, hint) -> inquire(hint.node, false));
+    host.network().listen(Hint.class, Runnable::run, (_, hint) -> doubt(hint.node));
   }
 
   /** Whether a node is in such a zone. Safe from any thread. */
@@ -82,13 +83,9 @@ final class SilentZones {
 
   /** Looks into the zone of a node that is late with an answer. Safe from any thread. */
   void doubt(int node) {
-    inquire(node, true);
-  }
-
-  private void inquire(int node, boolean tells) {
     String zone = zoneOf(node);
     if (!routes.isDirect() && !zone.equals(zoneOf(ledger.self())) && doubted.add(zone)) {
-      loop.execute(() -> new Inquiry(zone, tells).start());
+      loop.execute(() -> new Inquiry(zone).start());
     }
   }
 
@@ -99,7 +96,6 @@ final class SilentZones {
 
   private final class Inquiry {
     private final String zone;
-    private final boolean tells;
     private final List<Integer> inside = new ArrayList<>();
     private final List<Integer> outside = new ArrayList<>();
 
@@ -109,13 +105,21 @@ final class SilentZones {
     private long askedMillis;
     private boolean ended;
 
-    Inquiry(String zone, boolean tells) {
-      this.tells = tells;
+    Inquiry(String zone) {
       this.zone = zone;
       Map<String, Integer> asked = new HashMap<>();
-      for (int node : routes.neighbours()) {
+      Seating seating = routes.seating();
+      int self = ledger.self();
+      for (int node :
+          Iterables.concat(
+              seating.row(seating.rowOf(self)), seating.column(seating.columnOf(self)))) {
         boolean isInside = zoneOf(node).equals(zone);
-        if (asked.merge(zoneOf(node), 1, Integer::sum) <= (isInside ? MOST_ASKED : LEAST_ASKED)) {
+        // Those of the zone that are suspects already count too.
+        boolean counts = isInside ? seating.cluster().isUp(node) : routes.seemsUp(node);
+        if (node != self
+            && counts
+            && asked.merge(zoneOf(node), 1, Integer::sum)
+                <= (isInside ? MOST_ASKED : LEAST_ASKED)) {
           (isInside ? inside : outside).add(node);
         }
       }
@@ -161,7 +165,7 @@ final class SilentZones {
     }
 
     private void tellNeighbours() {
-      if (tells && ClusterLevel.current() >= HINT_LEVEL) {
+      if (ClusterLevel.current() >= HINT_LEVEL) {
         routes.neighbours().stream()
             .filter(node -> !include(node))
             .forEach(node -> host.network().send(node, new Hint(inside.getFirst())));

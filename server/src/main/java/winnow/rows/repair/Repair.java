@@ -47,6 +47,7 @@ public final class Repair {
   private static final long SURVEY_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 1_000;
   private static final long MAX_RETRY_MILLIS = 16_000;
+  private static final long RETURN_MILLIS = 15_000;
 
   /**
    * A tiny extent is mostly waiting, and takes one slot. Larger ones fill the links, and take more.
@@ -91,6 +92,7 @@ public final class Repair {
   /** The most that was lacking since the archives' present pass began. Null before the first. */
   private @Nullable Integer mostInPass;
 
+  private long restsUntilMillis = Long.MIN_VALUE;
   private int busySlots;
 
   /**
@@ -135,6 +137,7 @@ public final class Repair {
     host.network()
         .serve(OtherCopies.Ask.class, repair.loop, (_, ask) -> repair.inventory.show(ask));
     host.meters().gauge("winnow.repair.lacking", repair, Repair::lacking);
+    ledger.replica().subscribeToClusterAndCatalog(repair.loop, repair::noteReturn);
     repair.loop.execute(repair::catchUp);
     Scrubber.start(host, ledger, store.extentFiles());
     return repair;
@@ -199,8 +202,7 @@ public final class Repair {
     losses.survey(lacked);
     noteLacking(lacked);
     noteShortfall(beganPass);
-    if (state.cluster().isRestarting(ledger.self())) {
-      // Its key shards catch up first.
+    if (isJustBack(state.cluster())) {
       moves.removeIf(holding -> holding.isFrozen() && !isUrgent(holding));
     }
     moves.sort(
@@ -216,6 +218,21 @@ public final class Repair {
     spare.stream().filter(wanted::contains).forEach(queue::add);
     setbacks.values().removeIf(old -> old.untilMillis + MAX_RETRY_MILLIS < host.nowMillis());
     dispatch();
+  }
+
+  /**
+   * Its key shards catch up first. In a large cluster the writers then move back to it, since those
+   * who have its files have been doing its work too.
+   */
+  private boolean isJustBack(Cluster cluster) {
+    return cluster.isRestarting(ledger.self()) || host.nowMillis() < restsUntilMillis;
+  }
+
+  /** The mark may come and go between two surveys. */
+  private void noteReturn(LedgerState state) {
+    if (state.cluster().isRestarting(ledger.self()) && host.patience().isLargeCluster()) {
+      restsUntilMillis = host.nowMillis() + RETURN_MILLIS;
+    }
   }
 
   private void noteChange(LedgerState state, Holding segment) {

@@ -70,8 +70,12 @@ final class CatchUp {
           new WinnowException(SqlState.UNAVAILABLE, "its siblings are busy with the feeds"));
     }
     List<Integer> donors = new ArrayList<>(List.of(context.self()));
+    // One that was cut off still suspects all others, and raw rows cost every holder far more.
+    boolean isBack =
+        !state.cluster().isUp(context.self()) || state.cluster().isRestarting(context.self());
     for (int node : context.byPromise(state, copies)) {
-      if (node != context.self() && context.seemsUp(state, node)) {
+      if (node != context.self()
+          && (isBack ? state.cluster().isUp(node) : context.seemsUp(state, node))) {
         donors.add(node);
       }
     }
