@@ -28,4 +28,5 @@ With nearly all nodes 75 to 98% busy, none was marked.
 
 - The mark has no degrees. With most nodes at 33%, two relays at about 60% were marked beside the keeper at 96%. One of them was its second keeper, so the third came first. If all three are full, the order is as dealt.
 - A slice that fills any keeper goes round its three keepers, at gaps that grow from a minute to 16. More slices are the remedy for that.
-- A node that is full from judging and holding alone stays full.
+- A node that is full from judging and holding alone stays full. New extents do not go round it. A stand-in makes another holder set, which every scan pays for, and heavy feeds that avoided its group would soon find no other that holds less than the mean.
+- Scans, their relays and splitters follow the mark too: on 431 machines the fullest were holders and corners, with 11 to 13% in scans. Those three choices have no test of their own.

@@ -66,11 +66,12 @@ public final class ReadService {
       return ReadPlacement.place(needs, smallRows, ledger, network(), holderSpeeds::isSlow);
     }
 
-    /** The first that could relay to a node's column and has not been slow, if there is one. */
+    /** The first that could relay to a node's column and is neither slow nor full, if any. */
     int relayTo(int node) {
       return routes
           .cornersTo(node)
           .filter(corner -> !relaySpeeds.isSlow(corner) && !holderSpeeds.isSlow(corner))
+          .filter(corner -> !ledger.state().cluster().isFull(corner))
           .findFirst()
           .orElseGet(() -> routes.cornerTo(node));
     }
