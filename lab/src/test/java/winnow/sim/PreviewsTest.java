@@ -2,6 +2,7 @@ package winnow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.Quantiles;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
@@ -276,11 +277,19 @@ class PreviewsTest {
     start(5);
     t.world.await(writeAs(10, t.node(1), 2, 200));
     t.world.nodes().forEach(node -> node.setLinkMillis(5));
-    long usualMillis = millisOfAWrite(11, 201);
-    for (long key = 1000; key < 1005; key++) {
-      t.world.await(writeAs(12, t.node(0), 2, key));
+    long[] usualMillis = new long[9];
+    long[] afterMillis = new long[9];
+    for (int turn = 0; turn < 9; turn++) {
+      long first = 1000 + 10 * turn;
+      usualMillis[turn] = millisOfAWrite(first, first);
+      for (long key = first + 1; key <= first + 5; key++) {
+        t.world.await(writeAs(first + 1, t.node(0), 2, key));
+      }
+      afterMillis[turn] = millisOfAWrite(first + 6, first + 6);
     }
-    assertThat(millisOfAWrite(13, 202)).isLessThan(usualMillis + 5);
+    // One simulated task in 500 takes up to 20 ms, which would spoil a single pair of times.
+    assertThat(Quantiles.median().compute(afterMillis))
+        .isLessThan(Quantiles.median().compute(usualMillis) + 5);
   }
 
   private long millisOfAWrite(long feed, long key) {

@@ -120,7 +120,7 @@ final class Service {
   }
 
   private void checkService(Episode episode, IntToLongFunction lastSeq, Findings findings) {
-    double stall = stallSeconds(episode.struck(), episode.healed());
+    double stall = stallSeconds(episode.struck(), episode.healed(), nextOutage(episode));
     if (stall > OUTAGE_SECONDS) {
       findings.broke(
           Promise.A_MAJORITY_SERVES,
@@ -144,6 +144,16 @@ final class Service {
     }
   }
 
+  /** When a fault next takes the majority away. A stall that has just begun is that fault's. */
+  private long nextOutage(Episode after) {
+    return history.episodes.stream()
+        .filter(episode -> !episode.fault().sparesMajority())
+        .mapToLong(Episode::struck)
+        .filter(struck -> struck >= after.healed())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   private void checkRefusal(Episode episode, Findings findings) {
     for (Call call : calls) {
       boolean needsMajority =
@@ -162,13 +172,18 @@ final class Service {
 
   /** The longest time within a span for which no client saw the watermark rise. */
   private double stallSeconds(long from, long to) {
+    return stallSeconds(from, to, Long.MAX_VALUE);
+  }
+
+  /** A stall that outlasts the span counts on, but not beyond {@code last}. */
+  private double stallSeconds(long from, long to, long last) {
     long highest = -1;
     long rose = from;
     long longest = 0;
     for (Read read : live) {
       if (read.watermark() > highest && rose < to) {
         highest = read.watermark();
-        longest = Math.max(longest, read.ended() - rose);
+        longest = Math.max(longest, Math.min(read.ended(), last) - rose);
         rose = Math.max(rose, read.ended());
       }
     }

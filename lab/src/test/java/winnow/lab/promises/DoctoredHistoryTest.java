@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.lab.faults.Episode;
 import winnow.lab.faults.Fault;
 import winnow.lab.promises.Findings.Promise;
@@ -349,6 +351,17 @@ class DoctoredHistoryTest {
   void aMajorityThatStopsServingIsCaught() {
     fault(Fault.KILL, 6, 40);
     assertThat(broken()).containsExactly(Promise.A_MAJORITY_SERVES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL_ALL, 7, false", "KILL_ALL, 21, true", "KILL, 7, true"})
+  void aStallCountsAgainstAFaultUntilAnotherTakesTheMajorityAway(
+      Fault next, long second, boolean caught) {
+    fault(Fault.KILL, 0, 6);
+    fault(next, second, second + 1);
+    store(write(Form.INSERT, 28, "", 3), 0, false);
+    sawWatermark(30, 5);
+    assertThat(broken()).isEqualTo(caught ? Set.of(Promise.A_MAJORITY_SERVES) : Set.of());
   }
 
   @Test

@@ -1,0 +1,14 @@
+# The promise checker laid a power loss's stall to the fault before it
+
+**Found by** a developer (a model), in the ninth run of `UpgradePromiseCheckTest` on crowded cores.
+
+**How it showed.** "The watermark stood still for 20.7 s during ROLLING_RESTART". The restart had stalled it for 1.2 s. The 20 s were those of a power loss on all nodes, which came next.
+
+**Cause.** The checker. A stall that begins during a fault counts against it to its end. Clients last saw the watermark rise 0.6 s before the power went, just before the restart counted as healed.
+
+**Fix.** Such a stall still counts beyond its fault, but only until another fault takes the majority away. The limit of 15 s is unchanged.
+
+**Test.** `DoctoredHistoryTest.aStallCountsAgainstAFault…`, which also shows that a stall is still caught if it lasts 15 s before that fault, or if that fault spares a majority.
+
+**Beside it.** `PreviewsTest.noRoundWaitsForAFeedThatHasOnlyCaughtUp` compared two single times within 5 ms, and failed when one of the simulator's slow tasks, of 19 ms, fell into the second.
+It now compares the medians of nine pairs, with the same seed and limit. If a feed counts as eager after two writes, it fails with 38 ms against 24.
