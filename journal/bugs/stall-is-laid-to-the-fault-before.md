@@ -12,3 +12,6 @@
 
 **Beside it.** `PreviewsTest.noRoundWaitsForAFeedThatHasOnlyCaughtUp` compared two single times within 5 ms, and failed when one of the simulator's slow tasks, of 19 ms, fell into the second.
 It now compares the medians of nine pairs, with the same seed and limit. If a feed counts as eager after two writes, it fails with 38 ms against 24.
+
+`LateKeeperTest` paused four splitters to see a warning within 2.4 s, but one of them led, and no reader needed a step until the election was over. Its 2.4 s now begin
+once the watermark moves. Its standby's lag was also read up to 20 ms late. Of twelve seeds, one failed the first way and two the second. Now none of ten does.

@@ -49,10 +49,18 @@ class LateKeeperTest {
     List<SimNode> splitters =
         kept.keepers.stream().flatMap(slice -> slice.stream().skip(1)).map(kept::node).toList();
     kept.run.keepOff(splitters);
-    splitters.forEach(splitter -> splitter.pause(2500));
+    splitters.forEach(splitter -> splitter.pause(3900));
+    awaitNewRows(kept.run);
     answers.addAll(kept.readFor(2400));
     assertThat(warned).isNotEmpty().doesNotHaveDuplicates();
     kept.check(answers);
+  }
+
+  /** A splitter may have led, and no reader needs a step while the watermark stands. */
+  private static void awaitNewRows(ScaleRun run) {
+    run.world.runUntil(() -> run.world.consensus().leader().isResponsive(), PATIENCE_MILLIS);
+    long numbered = run.state().order().numbered();
+    run.world.runUntil(() -> run.state().watermark() > numbered, PATIENCE_MILLIS);
   }
 
   /** Those to holders go straight, or through a corner. */
@@ -70,12 +78,16 @@ class LateKeeperTest {
     long endMillis = kept.run.world.nowMillis() + 4 * PATIENCE_MILLIS;
     do {
       assertThat(kept.run.world.nowMillis()).isLessThan(endMillis);
-      CompletableFuture<GroupMessages.Measured> copies =
-          standby.host().network().call(standby.id(), new GroupMessages.Measure(), PATIENCE_MILLIS);
       kept.run.world.runFor(20);
+      GroupMessages.Measured copies =
+          kept.run.world.await(
+              standby
+                  .host()
+                  .network()
+                  .call(standby.id(), new GroupMessages.Measure(), PATIENCE_MILLIS));
       lag =
           standby.ledger().state().watermark()
-              - copies.resultNow().copies().stream()
+              - copies.copies().stream()
                   .filter(copy -> copy.slice() == 0)
                   .mapToLong(GroupMessages.ViewCopy::watermark)
                   .sum();
