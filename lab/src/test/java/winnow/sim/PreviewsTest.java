@@ -280,7 +280,7 @@ class PreviewsTest {
     long[] usualMillis = new long[9];
     long[] afterMillis = new long[9];
     for (int turn = 0; turn < 9; turn++) {
-      long first = 1000 + 10 * turn;
+      long first = 1000 + 10L * turn;
       usualMillis[turn] = millisOfAWrite(first, first);
       for (long key = first + 1; key <= first + 5; key++) {
         t.world.await(writeAs(first + 1, t.node(0), 2, key));
