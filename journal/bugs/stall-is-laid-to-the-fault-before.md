@@ -15,3 +15,6 @@ It now compares the medians of nine pairs, with the same seed and limit. If a fe
 
 `LateKeeperTest` paused four splitters to see a warning within 2.4 s, but one of them led, and no reader needed a step until the election was over. Its 2.4 s now begin
 once the watermark moves. Its standby's lag was also read up to 20 ms late. Of twelve seeds, one failed the first way and two the second. Now none of ten does.
+
+`SplitStepsTest.aSplitterThatWasOutrunIsGoneRound` paused a whole node, which is also a holder and a corner. Reads then took up to 0.8 s of the 1 s allowed with three seeds of nine, and longer with a fourth.
+It now stalls only that node's groups, and allows each read 250 ms. Nine seeds pass, and three of three fail if an outrun splitter is not gone round.

@@ -27,16 +27,18 @@ class SplitStepsTest {
     kept.check(answers);
   }
 
-  /** It is paused too briefly for the cluster to mark it. */
+  /**
+   * Only its groups stand still, or reads would also wait for it as a holder and a corner. A step
+   * that asked it first would take 300 ms.
+   */
   @Test
   void aSplitterThatWasOutrunIsGoneRound() {
-    SimNode slow = kept.node(kept.keepers.get(1).get(1));
-    kept.run.keepOff(List.of(slow));
-    slow.pause(1200);
-    List<KeptCounts.Answer> answers = kept.readFor(2000);
-    slow.pause(1200);
-    for (KeptCounts.Answer answer : kept.readFor(1000).subList(0, 10)) {
-      assertThat(answer.groups()).isDone();
+    SimHost slow = kept.node(kept.keepers.get(1).get(1)).host();
+    slow.setStalled("keep", true);
+    List<KeptCounts.Answer> answers = kept.readFor(3000);
+    for (int read = 0; read < 40; read++) {
+      answers.addAll(kept.readFor(50));
+      kept.run.world.runUntil(answers.getLast().groups()::isDone, 200);
     }
     kept.check(answers);
   }
