@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.plan.Expr;
@@ -54,6 +55,30 @@ class LateKeeperTest {
     answers.addAll(kept.readFor(2400));
     assertThat(warned).isNotEmpty().doesNotHaveDuplicates();
     kept.check(answers);
+  }
+
+  @Test
+  void keepersThatAreALittleBehindCatchUpThroughTheSplitters() {
+    assertThat(ownStepsAfterAPauseOf(2000)).isZero();
+  }
+
+  @Test
+  void keepersThatAreFurtherBehindDoSoToo() {
+    double steps = ownStepsAfterAPauseOf(6000);
+    String bug = "each slice that is over 5 s behind asks all holders by itself";
+    KnownBug.shows(bug, () -> assertThat(steps).as(bug).isZero());
+  }
+
+  /** How many steps ask the holders themselves, once all first keepers have stood still. */
+  private static double ownStepsAfterAPauseOf(int millis) {
+    KeptCounts kept = new KeptCounts(5, 4, 65_536);
+    kept.run.world.consensus().setSilenceMillis(4 * millis);
+    List<SimNode> first = kept.keepers.stream().map(slice -> kept.node(slice.getFirst())).toList();
+    kept.run.keepOff(first);
+    double before = kept.steps("long", "shared");
+    first.forEach(keeper -> keeper.pause(millis));
+    kept.check(kept.readFor(millis + 2000));
+    return kept.steps("long", "shared") - before;
   }
 
   /** A splitter may have led, and no reader needs a step while the watermark stands. */
