@@ -111,6 +111,7 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [Projections are learnt from the shapes of queries](projections.md)
 - [How keepers keep projections up to date](projection-steps.md)
 - [A large cluster splits its new groups once, and a late keeper makes no more work](split-steps.md)
+- [A full keeper hands its slices to the next](full-keepers.md)
 - [A query finds a projection by what it computes, and races its keepers](projection-reads.md)
 - [What a learnt report costs, by segments and by nodes](report-costs.md)
 - [An index is a projection of where each value lies](indexes.md)
@@ -176,6 +177,7 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [Partial partitions](partial-partitions.md)
 - [A cold cluster under sudden load](cold-start.md)
 - [Cold nodes on one core](cold-nodes-on-one-core.md)
+- [The first seconds of the top rate and of awaited batches](first-seconds.md)
 - [A cold node's first reports](cold-reports.md)
 - [A rehearsal before the first row](rehearsal.md)
 

@@ -280,5 +280,6 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A sink's successor took new rows for copies, and copies for new rows](sinks-miscount-copied-rows.md) | Mended | |
 | New | [Some slices were made by their keepers alone](slices-without-builders.md) | Mended | |
 | New | [Widening a column changed a view's answer](widening-changes-a-view.md) | Mended | |
+| New | [The promise checker laid a power loss's stall to the fault before it](stall-is-laid-to-the-fault-before.md) | Mended | |
 
 Seen once and unexplained: [a slow survey after a power loss](slow-survey-after-power-loss.md).

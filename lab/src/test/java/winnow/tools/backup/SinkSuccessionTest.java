@@ -2,6 +2,7 @@ package winnow.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -216,6 +217,18 @@ class SinkSuccessionTest {
     run("SET winnow.check_copies = off |" + insert);
     assertThat(outcome()).isEmpty();
     assertThat(written()).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void aSubqueryAmongValuesCopiesARowToo() throws Exception {
+    run(COPY + " WHERE id < 2 |" + SWAP);
+    assertThat(create("")).isEmpty();
+    var _ = catchThrowable(() -> run("INSERT INTO t VALUES ((SELECT max(id) FROM old))"));
+    assertThat(outcome()).isEmpty();
+
+    List<String> keys = written();
+    String bug = "a row that a subquery takes from the old table counts as new";
+    KnownBug.shows(bug, () -> assertThat(keys).as(bug).containsExactly("1", "2"));
   }
 
   @Test
