@@ -72,7 +72,7 @@ class LateKeeperTest {
   /** How many steps ask the holders themselves, once all first keepers have stood still. */
   private static double ownStepsAfterAPauseOf(int millis) {
     KeptCounts kept = new KeptCounts(5, 4, 65_536);
-    kept.run.world.consensus().setSilenceMillis(4 * millis);
+    kept.run.world.consensus().setSilenceMillis(4L * millis);
     List<SimNode> first = kept.keepers.stream().map(slice -> kept.node(slice.getFirst())).toList();
     kept.run.keepOff(first);
     double before = kept.steps("long", "shared");
