@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.services.s3.S3Client;
 import winnow.base.bucket.S3Bucket;
+import winnow.cluster.ledger.Cluster;
 
 class ImportsTest {
   /** A package may use only those before it. */
@@ -163,6 +164,17 @@ class ImportsTest {
         .callMethod(System.class, "nanoTime")
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
+        .check(SERVER);
+  }
+
+  @Test
+  void onlyTheKeepersOfTheMembershipSeeAllThatEverJoined() {
+    ArchRuleDefinition.noClasses()
+        .that()
+        .resideOutsideOfPackage("winnow.cluster..")
+        .should()
+        .callMethod(Cluster.class, "members")
+        .because("Cluster names the sets of members")
         .check(SERVER);
   }
 

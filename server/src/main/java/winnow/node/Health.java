@@ -203,7 +203,7 @@ final class Health {
     if (waitedMillis >= ALARMING_AGE_MILLIS) {
       alarms.add("rows have waited " + waitedMillis / 1000 + " s for their verdicts");
     }
-    for (Member member : state.cluster().members().values()) {
+    for (Member member : state.cluster().unretired()) {
       Member.LagCause cause = member.slowness();
       if (cause != null && state.cluster().lags(member.id())) {
         alarms.add("node %d lags its peers because of its %s".formatted(member.id(), cause.word()));
@@ -234,8 +234,8 @@ final class Health {
     List<String> alarms = new ArrayList<>();
     for (Lack lack : Lack.values()) {
       String nodes =
-          cluster.members().values().stream()
-              .filter(member -> member.lack() == lack && cluster.isUp(member.id()))
+          cluster.unretired().stream()
+              .filter(member -> member.lack() == lack && member.up())
               .map(member -> "node " + member.id())
               .collect(Collectors.joining(", "));
       if (!nodes.isEmpty()) {

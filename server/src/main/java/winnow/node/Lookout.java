@@ -94,13 +94,11 @@ final class Lookout {
 
   private CompletableFuture<LedgerState> withThoseWhoAnswer(LedgerState state) {
     CompletableFuture<LedgerState> seen = CompletableFuture.completedFuture(state);
-    for (Member member : state.cluster().members().values()) {
-      if (member.phase() != Member.Phase.RETIRED) {
-        seen =
-            seen.thenCombine(
-                ask(member.id(), new AreYouUp(), false),
-                (before, up) -> new MemberCommand.SetUp(member.id(), up).apply(before));
-      }
+    for (Member member : state.cluster().unretired()) {
+      seen =
+          seen.thenCombine(
+              ask(member.id(), new AreYouUp(), false),
+              (before, up) -> new MemberCommand.SetUp(member.id(), up).apply(before));
     }
     return seen;
   }

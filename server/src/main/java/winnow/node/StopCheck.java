@@ -116,12 +116,10 @@ public final class StopCheck {
   List<Answer> answers(String refusal) {
     List<Answer> answers = new ArrayList<>();
     Map<String, Set<Integer>> zones = new TreeMap<>();
-    for (Member member : cluster.members().values()) {
-      if (member.phase() != Member.Phase.RETIRED) {
-        String zone = member.place().zone();
-        answers.add(new Answer(member.id(), zone, obstacle(Set.of(member.id()), refusal)));
-        zones.computeIfAbsent(zone, _ -> new HashSet<>()).add(member.id());
-      }
+    for (Member member : cluster.unretired()) {
+      String zone = member.place().zone();
+      answers.add(new Answer(member.id(), zone, obstacle(Set.of(member.id()), refusal)));
+      zones.computeIfAbsent(zone, _ -> new HashSet<>()).add(member.id());
     }
     zones.remove("");
     zones.forEach((zone, nodes) -> answers.add(new Answer(0, zone, obstacle(nodes, refusal))));

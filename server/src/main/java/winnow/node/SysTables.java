@@ -239,11 +239,9 @@ final class SysTables {
       range.copies().forEach(node -> held.computeIfAbsent(node, _ -> new long[3])[2]++);
     }
     List<NodeRow> rows = new ArrayList<>();
-    for (Member member : state.cluster().members().values()) {
+    for (Member member : state.cluster().unretired()) {
       long[] totals = held.getOrDefault(member.id(), new long[3]);
-      if (member.phase() != Member.Phase.RETIRED) {
-        rows.add(new NodeRow(member, totals[0], totals[1], totals[2]));
-      }
+      rows.add(new NodeRow(member, totals[0], totals[1], totals[2]));
     }
     return rows;
   }

@@ -12,7 +12,6 @@ import winnow.base.host.Request;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Storage;
 import winnow.query.sql.catalog.SystemTable;
 import winnow.rows.segment.Segment;
@@ -78,9 +77,7 @@ public final class TableSizes {
 
   private static Stream<Row> askAll(Host host, LedgerState state) {
     List<CompletableFuture<Measured>> answers =
-        state.cluster().members().values().stream()
-            .map(Member::id)
-            .filter(state.cluster()::isUp)
+        state.cluster().up().stream()
             .map(id -> host.network().call(id, new Measure(), host.patience().millis(ASK_MILLIS)))
             .map(answer -> answer.exceptionally(_ -> new Measured(Map.of())))
             .toList();

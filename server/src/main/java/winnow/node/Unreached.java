@@ -32,8 +32,7 @@ public final class Unreached {
     return CompletableFuture.allOf(tries)
         .thenApply(
             _ ->
-                cluster.members().keySet().stream()
-                    .filter(cluster::isUp)
+                cluster.up().stream()
                     .filter(member -> silent.contains(member) || host.network().suspects(member))
                     .toList());
   }

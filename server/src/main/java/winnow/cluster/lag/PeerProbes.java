@@ -197,9 +197,7 @@ final class PeerProbes {
     Stream<Integer> mates =
         group == Seats.NO_GROUP ? Stream.of() : now.seats().groups().get(group).stream();
     Stream<Integer> neighbours =
-        routes.isDirect()
-            ? now.members().keySet().stream()
-            : seating.row(seating.rowOf(self)).stream();
+        routes.isDirect() ? now.up().stream() : seating.row(seating.rowOf(self)).stream();
     return Stream.concat(mates, neighbours.sorted(Comparator.comparing(node -> node < self)))
         .filter(node -> node != self && now.isUp(node))
         .distinct()

@@ -1,16 +1,20 @@
 package winnow.cluster.ledger;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import winnow.base.net.Addresses;
 
 /**
- * The members, and how many of them may be lost.
+ * The members, and how many of them may be lost. Whoever walks or counts members takes one of these
+ * sets, each of which is in the order of the ids.
  *
  * @param chosenTolerance F as set by {@code --tolerate}, or {@link #AUTOMATIC}
- * @param members retired ones too
- * @param active follows from {@code members}, so that nobody walks the retired ones
+ * @param members all that have ever joined. Only those who keep the membership need the retired.
+ * @param unretired those that may serve clients, as one that is still joining does
+ * @param counted those that may hold rows or keys: active or draining. They are the cluster's size.
+ * @param active those that get new copies and votes, and that set F
  */
 public record Cluster(
     long id,
@@ -18,6 +22,8 @@ public record Cluster(
     int chosenTolerance,
     TreePMap<Integer, Member> members,
     Seats seats,
+    List<Member> unretired,
+    List<Member> counted,
     List<Member> active) {
   public static final int AUTOMATIC = -1;
   public static final Cluster UNFOUNDED =
@@ -34,7 +40,13 @@ public record Cluster(
         chosenTolerance,
         members,
         seats,
-        members.values().stream().filter(m -> m.phase() == Member.Phase.ACTIVE).toList());
+        select(members, member -> member.phase() != Member.Phase.RETIRED),
+        select(members, Member::counts),
+        select(members, member -> member.phase() == Member.Phase.ACTIVE));
+  }
+
+  private static List<Member> select(TreePMap<Integer, Member> members, Predicate<Member> wanted) {
+    return members.values().stream().filter(wanted).toList();
   }
 
   record Stored(
@@ -59,16 +71,27 @@ public record Cluster(
 
   /** The members that have yet to become active. */
   public List<Member> joining() {
-    return members.values().stream().filter(m -> m.phase() == Member.Phase.JOINING).toList();
+    return unretired.stream().filter(member -> !member.counts()).toList();
   }
 
   /** The members that are down and may hold something, as one that is still joining does not. */
   public List<Integer> missing() {
-    return members.values().stream()
-        .filter(m -> m.phase() == Member.Phase.ACTIVE || m.phase() == Member.Phase.DRAINING)
-        .filter(m -> !m.up())
-        .map(Member::id)
-        .toList();
+    return counted.stream().filter(member -> !member.up()).map(Member::id).toList();
+  }
+
+  /** The ids of those that can be asked: they are neither down nor retired. */
+  public List<Integer> up() {
+    return unretired.stream().filter(Member::up).map(Member::id).toList();
+  }
+
+  /** How many have ever joined. It is no size, but shows that another has come. */
+  public int joins() {
+    return members.size();
+  }
+
+  /** A cheap test, which may say no although they are equal. */
+  public boolean sharesMembersWith(Cluster other) {
+    return members == other.members;
   }
 
   public boolean isRetired(int id) {
@@ -146,8 +169,8 @@ public record Cluster(
 
   /** Of the members that have told theirs, or the largest long if none has. */
   public long smallestHeapBytes() {
-    return members.values().stream()
-        .filter(member -> member.phase() != Member.Phase.RETIRED && member.heapBytes() > 0)
+    return unretired.stream()
+        .filter(member -> member.heapBytes() > 0)
         .mapToLong(Member::heapBytes)
         .min()
         .orElse(Long.MAX_VALUE);

@@ -89,6 +89,11 @@ public record Member(
     ANYTHING
   }
 
+  /** Whether it is among the {@linkplain Cluster#counted counted} members. */
+  public boolean counts() {
+    return phase == Phase.ACTIVE || phase == Phase.DRAINING;
+  }
+
   /** What is wrong with its machine, if it is marked for another cause than its work. */
   public @Nullable LagCause slowness() {
     return lagging == LagCause.LEADING || lagging == LagCause.FULL ? null : lagging;

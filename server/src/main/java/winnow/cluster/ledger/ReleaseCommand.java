@@ -29,8 +29,7 @@ public sealed interface ReleaseCommand extends Command {
     public LedgerState apply(LedgerState state) {
       Releases known = state.releases();
       Cluster cluster = state.cluster();
-      List<Integer> members =
-          cluster.members().keySet().stream().filter(id -> !cluster.isRetired(id)).toList();
+      List<Integer> members = cluster.unretired().stream().map(Member::id).toList();
       int level =
           members.stream()
               .mapToInt(id -> known.of(id).level())

@@ -52,8 +52,7 @@ public final class Seating {
 
   private Seating(Cluster cluster) {
     this.cluster = cluster;
-    List<Member> members =
-        cluster.members().values().stream().filter(m -> m.phase() != Member.Phase.RETIRED).toList();
+    List<Member> members = cluster.unretired();
     List<Integer> spared = spared(cluster, members);
     workers =
         seat(

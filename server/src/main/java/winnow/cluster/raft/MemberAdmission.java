@@ -140,10 +140,9 @@ public final class MemberAdmission {
    * other, so this gives nobody a place.
    */
   public static void recallMoved(Host host, Roster roster) {
-    for (Member member : roster.cluster().members().values()) {
+    for (Member member : roster.cluster().unretired()) {
       String link = member.place().link();
       if (member.id() != roster.self()
-          && member.phase() != Member.Phase.RETIRED
           && !roster.addressOf(member.id()).equals(Optional.of(link))) {
         Recall recall = new Recall(member.identity(), roster.caller().link());
         var _ = host.network().call(link, recall, HELLO_MILLIS);

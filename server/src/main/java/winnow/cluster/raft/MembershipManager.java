@@ -139,7 +139,10 @@ public final class MembershipManager {
       return;
     }
     Voters voters = server.voters();
-    cluster.members().keySet().stream().filter(host.network()::isBroken).forEach(liveness::gone);
+    cluster.unretired().stream()
+        .map(Member::id)
+        .filter(host.network()::isBroken)
+        .forEach(liveness::gone);
     liveness.beat(cluster, formerLeader, now).forEach(this::ping);
     lostZone.ifPresent(zone -> liveness.noteLostZone(cluster, zone));
     List<MemberCommand> marks =
@@ -294,7 +297,7 @@ public final class MembershipManager {
       return;
     }
     drainsCheckedAtMillis = host.nowMillis();
-    state.cluster().members().values().stream()
+    state.cluster().counted().stream()
         .filter(member -> member.phase() == Member.Phase.DRAINING)
         .map(member -> new MemberCommand.RetireDrained(member.id()))
         .filter(retire -> retire.isDue(state))

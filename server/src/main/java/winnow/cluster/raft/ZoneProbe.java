@@ -93,8 +93,8 @@ final class ZoneProbe {
   private List<Integer> askWitnesses(
       Cluster cluster, List<Integer> voters, long waitMillis, Set<Integer> answered) {
     List<Integer> others =
-        cluster.members().keySet().stream()
-            .filter(id -> cluster.isUp(id) && !voters.contains(id))
+        cluster.up().stream()
+            .filter(id -> !voters.contains(id))
             .filter(id -> shareZone(cluster, id, voters.getFirst()))
             .toList();
     // Neighbours in the list may share a machine or a rack.

@@ -146,8 +146,8 @@ public final class StampKeeper {
 
   /** Asks the voters in turn, and then the oldest members, who are the likeliest to have voted. */
   public static CompletableFuture<StampPage> fetch(Host host, Cluster cluster, long page) {
-    List<Member> members = new ArrayList<>(cluster.members().values());
-    members.removeIf(member -> !cluster.isUp(member.id()));
+    List<Member> members = new ArrayList<>(cluster.unretired());
+    members.removeIf(member -> !member.up());
     members.sort(
         Comparator.comparing((Member member) -> host.network().suspects(member.id()))
             .thenComparing(member -> !member.voter()));
@@ -175,9 +175,8 @@ public final class StampKeeper {
     CompletableFuture<Optional<StampPage>> found = new CompletableFuture<>();
     Search search = new Search(cluster.id(), page);
     CompletableFuture<?>[] answers =
-        cluster.members().keySet().stream()
-            .filter(member -> !cluster.isRetired(member))
-            .map(member -> host.network().call(member, search, CALL_MILLIS))
+        cluster.counted().stream()
+            .map(member -> host.network().call(member.id(), search, CALL_MILLIS))
             .map(
                 call ->
                     call.thenAccept(its -> its.some.forEach(p -> found.complete(Optional.of(p)))))
@@ -373,10 +372,7 @@ public final class StampKeeper {
   /** A new voter does not wait for a page that is lost, which takes every member's word. */
   private CompletableFuture<StampPage> searchFor(long number, Throwable unfetched) {
     Cluster cluster = ledger.state().cluster();
-    if (stocked
-        || lost.contains(number)
-        || !cluster.members().keySet().stream()
-            .allMatch(id -> cluster.isUp(id) || cluster.isRetired(id))) {
+    if (stocked || lost.contains(number) || !cluster.missing().isEmpty()) {
       return CompletableFuture.failedFuture(unfetched);
     }
     return searchAll(host, cluster, number)

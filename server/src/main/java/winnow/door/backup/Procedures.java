@@ -253,7 +253,7 @@ public final class Procedures {
     return state.extents().unfrozen().values().stream()
             .filter(extent -> extent.closed() && extent.isCovered(state.watermark()))
             .count()
-        <= (long) UNFROZEN_PER_NODE * state.cluster().members().size();
+        <= (long) UNFROZEN_PER_NODE * state.cluster().counted().size();
   }
 
   private long reach(String backup, long watermark) {

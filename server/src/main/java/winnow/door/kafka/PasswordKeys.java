@@ -240,7 +240,7 @@ final class PasswordKeys implements SecretKeeper {
 
   /** The nodes that are up: this one, the voters, and the rest. */
   private List<Integer> sources(Cluster cluster) {
-    List<Member> members = new ArrayList<>(cluster.members().values());
+    List<Member> members = new ArrayList<>(cluster.unretired());
     Collections.shuffle(members);
     members.sort(
         Comparator.comparingInt(one -> one.id() == ledger.self() ? 0 : one.voter() ? 1 : 2));

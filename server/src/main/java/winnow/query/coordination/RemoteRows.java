@@ -149,7 +149,7 @@ public final class RemoteRows implements Batches {
     ReadCosts costs = query.shared().costs();
     WorkKind kind = fragment.kind();
     long rowCount = planned.rows();
-    int nodes = query.state().cluster().members().size();
+    int nodes = query.state().cluster().counted().size();
     query.ticket().need(() -> costs.sizeOf(kind, rowCount, nodes));
     ScanCoordinator read = query.shared().reads().open(planned, sent);
     read.yieldWhile(query.ticket()::isYielding);

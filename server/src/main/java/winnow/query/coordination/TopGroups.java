@@ -219,7 +219,7 @@ public final class TopGroups {
     Hint hint = hints.getIfPresent(grouping);
     if (hint == null
         && aggregate.keys().size() > 1
-        && (query.state().cluster().members().size() > MANY_NODES
+        && (query.state().cluster().counted().size() > MANY_NODES
             || Plans.tableRows(grouping.table, query.state())
                 > (double) (2 * query.shared().hints().fewGroups))) {
       // Each of many coordinators meets a query rarely, and a false start costs more than a sketch.

@@ -18,7 +18,7 @@ final class ColdHolders {
   }
 
   private void observe(LedgerState state) {
-    for (Member member : state.cluster().members().values()) {
+    for (Member member : state.cluster().unretired()) {
       if (member.restarting() || member.phase() == Member.Phase.JOINING) {
         cold.add(member.id());
       }

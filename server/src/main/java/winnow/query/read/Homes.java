@@ -69,7 +69,7 @@ final class Homes {
   static List<Integer> ofLog(Extent log, Cluster cluster) {
     List<Integer> holders = log.holders();
     int home = holders.indexOf(log.writer());
-    if (cluster.members().size() > Routes.SMALL_MEMBERS && holders.size() > 1) {
+    if (cluster.counted().size() > Routes.SMALL_MEMBERS && holders.size() > 1) {
       home = (int) ((home + 1 + log.id() % (holders.size() - 1)) % holders.size());
     }
     return startingAt(home, holders);

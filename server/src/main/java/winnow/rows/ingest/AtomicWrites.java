@@ -49,7 +49,7 @@ final class AtomicWrites {
 
   static int mostRepeats(Cluster cluster) {
     return Math.clamp(
-        REPEATS_OF_ALL_WRITERS / Math.max(1, cluster.members().size()), 1, MOST_REPEATS);
+        REPEATS_OF_ALL_WRITERS / Math.max(1, cluster.counted().size()), 1, MOST_REPEATS);
   }
 
   void add(PendingWrite write) {

@@ -5,7 +5,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import winnow.base.host.Host;
 import winnow.cluster.ledger.Cluster;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.RunningReads;
 
 /** What the leader has heard of all nodes' {@link RunningReads}. For one loop. */
@@ -30,10 +29,8 @@ final class ReaderPoll {
   void askUnlessSince(Cluster cluster, long millis) {
     if (asked.isEmpty() && askedMillis < millis) {
       askedMillis = host.nowMillis();
-      for (int node : cluster.members().keySet()) {
-        if (cluster.isUp(node)) {
-          asked.put(node, host.network().call(node, new RunningReads.AskOldest(), ANSWER_MILLIS));
-        }
+      for (int node : cluster.up()) {
+        asked.put(node, host.network().call(node, new RunningReads.AskOldest(), ANSWER_MILLIS));
       }
     }
   }
@@ -44,9 +41,7 @@ final class ReaderPoll {
     if (justHeard) {
       asked.values().removeIf(CompletableFuture::isCompletedExceptionally);
       asked.forEach((node, answer) -> answers.put(node, answer.resultNow()));
-      missedSome =
-          cluster.members().values().stream()
-              .anyMatch(one -> one.phase() != Member.Phase.RETIRED && !asked.containsKey(one.id()));
+      missedSome = cluster.unretired().stream().anyMatch(one -> !asked.containsKey(one.id()));
       asked.clear();
       answers.keySet().removeIf(node -> !cluster.isUp(node));
     }

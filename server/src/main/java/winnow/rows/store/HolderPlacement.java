@@ -71,7 +71,7 @@ public final class HolderPlacement {
 
   /** This placement, or a new one if the members have changed. */
   public HolderPlacement of(Cluster current) {
-    return current.members() == cluster.members()
+    return current.sharesMembersWith(cluster)
             && current.seats().equals(seats)
             && current.chosenTolerance() == cluster.chosenTolerance()
         ? this

@@ -84,7 +84,7 @@ final class BacklogQueue {
     transactions.values().removeIf(transaction -> transaction.forgotten);
     unjudged.removeIf(step -> step.endSeq <= state.watermark());
     Cluster cluster = state.cluster();
-    long allBytes = nodeKeyBytes * Math.max(1, cluster.members().size() / cluster.copies());
+    long allBytes = nodeKeyBytes * Math.max(1, cluster.counted().size() / cluster.copies());
     long roundBytes = Math.min(nodeKeyBytes / 2, ROUND_KEY_BYTES);
     for (Unjudged step : unjudged) {
       allBytes -= step.keyBytes;

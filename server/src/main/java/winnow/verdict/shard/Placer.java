@@ -116,7 +116,7 @@ final class Placer {
   private List<Object> settledInputs = List.of();
 
   private boolean proposing;
-  private int members;
+  private int joins;
   private long joinedMillis;
   private long plannedMillis;
 
@@ -199,10 +199,11 @@ final class Placer {
   /** Each plan costs every node work, and the next joiner would undo much of it. */
   private boolean awaitsJoiners(LedgerState state) {
     long now = context.now();
-    if (members != state.cluster().members().size()) {
-      members = state.cluster().members().size();
+    if (joins != state.cluster().joins()) {
+      joins = state.cluster().joins();
       joinedMillis = now;
     }
+    int members = state.cluster().unretired().size();
     if (now - joinedMillis
         >= Math.min(MAX_JOIN_PAUSE_MILLIS, JOIN_PAUSE_MILLIS * members - PERIOD_MILLIS)) {
       plannedMillis = now;
@@ -236,7 +237,7 @@ final class Placer {
     noteReturns(state.cluster());
     unfit.removeIf(node -> isStoppedInOrder(state.cluster(), node) && !overdue.contains(node));
     unfit.addAll(stragglers.shunned(state.cluster(), now));
-    for (Member member : state.cluster().members().values()) {
+    for (Member member : state.cluster().counted()) {
       if (member.hasRoomFor(Lack.KEYS)) {
         fullSinceMillis.remove(member.id());
       } else if (now - fullSinceMillis.computeIfAbsent(member.id(), _ -> now) > patienceMillis) {

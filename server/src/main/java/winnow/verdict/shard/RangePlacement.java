@@ -61,7 +61,7 @@ public final class RangePlacement {
   private final Seating seating;
   private final ZoneRule zoneRule;
   private final RangeHomes homes;
-  private final Map<Integer, Member> members;
+  private final Map<Integer, Member> members = new HashMap<>();
   private final Set<String> zones = new HashSet<>();
   private final List<Range> ranges = new ArrayList<>();
   private final List<Learner> learners = new ArrayList<>();
@@ -84,8 +84,7 @@ public final class RangePlacement {
     this.seating = Seating.of(cluster);
     this.zoneRule = ZoneRule.of(cluster);
     this.homes = new RangeHomes(cluster.seats());
-    this.members = new HashMap<>(cluster.members());
-    cluster.members().keySet().stream().filter(this::isFit).forEach(byLoad::add);
+    cluster.active().stream().map(Member::id).filter(this::isFit).forEach(byLoad::add);
     byLoad.forEach(node -> zones.add(member(node).place().zone()));
   }
 
@@ -466,7 +465,7 @@ public final class RangePlacement {
   }
 
   private Member member(int node) {
-    return requireNonNull(members.get(node));
+    return requireNonNull(members.computeIfAbsent(node, cluster::member));
   }
 
   private long load(int node) {

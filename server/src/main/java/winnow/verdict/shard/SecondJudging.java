@@ -112,8 +112,7 @@ record SecondJudging(
             return;
           }
           Cluster now = context.ledger().state().cluster();
-          if (now.members().keySet().stream()
-              .anyMatch(id -> isPrompt(known, id) && !isPrompt(now, id))) {
+          if (known.up().stream().anyMatch(id -> isPrompt(known, id) && !isPrompt(now, id))) {
             askAgain.run();
           } else {
             onNewMarks(known, answer, askAgain);

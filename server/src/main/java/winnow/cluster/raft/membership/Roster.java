@@ -190,9 +190,7 @@ public final class Roster implements Network.Directory {
   /** Every other member that might answer. */
   public NavigableSet<Integer> others() {
     NavigableSet<Integer> ids = new TreeSet<>(announced.keySet());
-    cluster.members().values().stream()
-        .filter(member -> member.phase() != Member.Phase.RETIRED)
-        .forEach(member -> ids.add(member.id()));
+    cluster.unretired().forEach(member -> ids.add(member.id()));
     ids.remove(self);
     return ids;
   }

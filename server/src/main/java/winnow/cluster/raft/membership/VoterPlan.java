@@ -97,7 +97,7 @@ public record VoterPlan(Cluster cluster, int leader, Set<Integer> away, Set<Inte
   }
 
   private Optional<Member> bestCandidate(List<Integer> voters, Predicate<Member> allowed) {
-    return cluster.members().values().stream()
+    return cluster.active().stream()
         .filter(member -> isFit(member) && member.up() && !voters.contains(member.id()))
         .filter(allowed)
         .min(

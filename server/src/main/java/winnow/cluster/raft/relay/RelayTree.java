@@ -48,8 +48,8 @@ public final class RelayTree {
   }
 
   List<Integer> childrenOfLeader(int leader) {
-    return cluster.members().keySet().stream()
-        .filter(id -> id != leader && cluster.isUp(id) && parentOf(id, leader) == leader)
+    return cluster.up().stream()
+        .filter(id -> id != leader && parentOf(id, leader) == leader)
         .toList();
   }
 }

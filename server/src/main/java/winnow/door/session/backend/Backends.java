@@ -17,7 +17,6 @@ import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
-import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Right;
 import winnow.cluster.ledger.catalog.StoredRole;
@@ -199,11 +198,7 @@ public final class Backends {
   }
 
   private List<Integer> others() {
-    LedgerState state = ledger.state();
-    return state.cluster().members().values().stream()
-        .map(Member::id)
-        .filter(node -> node != ledger.self() && state.cluster().isUp(node))
-        .toList();
+    return ledger.state().cluster().up().stream().filter(node -> node != ledger.self()).toList();
   }
 
   long wallMillis() {

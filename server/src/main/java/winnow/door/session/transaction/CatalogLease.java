@@ -85,7 +85,7 @@ public final class CatalogLease {
     long index = ledger.state().index();
     // A fence drops the reports that are older, so the farthest writer gets time for a new one.
     long tripMillis =
-        ledger.state().cluster().members().size() > 1
+        ledger.state().cluster().unretired().size() > 1
             ? host.settings().getLong(Setting.LEDGER_ELECTION_MS) / 3
             : 0;
     outlastLeases(tripMillis);
@@ -119,8 +119,8 @@ public final class CatalogLease {
   private boolean allMembersCatchUp() {
     LedgerState state = ledger.state();
     var answers =
-        state.cluster().members().keySet().stream()
-            .filter(id -> id != ledger.self() && state.cluster().isUp(id))
+        state.cluster().up().stream()
+            .filter(id -> id != ledger.self())
             .map(id -> host.network().call(id, new AwaitEntry(state.index()), MILLIS))
             .toArray(CompletableFuture<?>[]::new);
     return CompletableFuture.allOf(answers).handle((_, failure) -> failure == null).join();

@@ -16,6 +16,7 @@ import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.Command;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
 import winnow.cluster.ledger.Premise;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Conflicts;
@@ -95,8 +96,9 @@ public final class LateWrites {
     Vouch vouch = new Vouch(state.index());
     long millis = host.patience().millis(VOUCH_MILLIS);
     var answers =
-        state.cluster().members().keySet().stream()
-            .filter(id -> id != ledger.self() && !state.cluster().isRetired(id))
+        state.cluster().unretired().stream()
+            .map(Member::id)
+            .filter(id -> id != ledger.self())
             .map(id -> host.network().call(id, vouch, millis))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.allOf(vouch(vouch), CompletableFuture.allOf(answers))

@@ -162,7 +162,7 @@ public final class Learning {
     long now = host.nowMillis();
     int leader = ledger.leader();
     if (leader == Network.NOBODY
-        || now - talliedMillis < MILLIS_PER_MEMBER * ledger.state().cluster().members().size()) {
+        || now - talliedMillis < MILLIS_PER_MEMBER * ledger.state().cluster().counted().size()) {
       return;
     }
     talliedMillis = now;
