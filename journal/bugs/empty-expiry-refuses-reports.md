@@ -4,9 +4,12 @@
 
 **Cause.** `EXPIRE BEFORE` set a floor although no row lay below it, and a table with a floor has its reports' positions checked.
 
-**Open. A fix was tried and undone** (a39b4744). It gave a table no floor if no row had ever lain below the cut-off. `ShortPromiseCheckTest` then failed in one of three full checks, with `EXPIRY_IS_EXACT`.
+**A first fix was undone** (a39b4744). It gave a table no floor if no row had ever lain below the cut-off. `ShortPromiseCheckTest` then failed in one of three full checks, with `EXPIRY_IS_EXACT`.
 Its first two cut-offs, 84 and 118, happened to come before the table's first row, 218. A later read from 84 was answered whole, where the manual and the checker want a start below an acknowledged floor refused.
 
-**Left to try.** Keep the floor, and let only the refusal of unknown forms wait until a row has really expired.
+**Fix.** The floor stays, and a plain `_seq >= n` below it is refused as before. All other tests of numbers and times pass until a row has really expired, since their answers lack nothing.
+After a restore they are checked anyway.
 
-**Test.** `PositionFormsTest.anExpiryOfNoRows…`, which is expected to fail.
+The same tester met hints that misled. The one to add a bound could not be followed by a view's reader, and now names the view and the setting. Four others, of `winnow load` and `ALTER MATERIALIZED VIEW`, named a wrong cause or step.
+
+**Tests.** `PositionFormsTest.anExpiryOfNoRows…` and `aViewsReaderGetsAHint…`.

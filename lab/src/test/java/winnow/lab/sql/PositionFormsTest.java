@@ -1,6 +1,7 @@
 package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -12,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 
 /** Whatever could be a position is checked, or refused until a plain bound stands beside it. */
 class PositionFormsTest extends OnFollowedTable {
@@ -259,7 +259,36 @@ class PositionFormsTest extends OnFollowedTable {
     execute(admin, "ALTER TABLE young EXPIRE BEFORE " + position);
 
     String report = "SELECT id FROM young WHERE _seq / 1000 = 0";
-    KnownBug.shows("have expired", () -> assertThat(rows(job, report)).containsExactly("1"));
+    String late = "SELECT id FROM young WHERE arrival_time(_seq) > now() - id * interval '1 day'";
+    assertThat(rows(job, report)).containsExactly("1");
+    assertThat(rows(job, late)).containsExactly("1");
+    refused("72000", job, "SELECT id FROM young WHERE _seq >= 1");
+
+    execute(admin, "ALTER TABLE young EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+    refused("72000", job, report);
+  }
+
+  @Test
+  void aViewsReaderGetsAHintThatItCanFollow() throws SQLException {
+    execute(admin, "CREATE VIEW early AS SELECT id FROM t WHERE _seq / 1000 = 0");
+    expireAll();
+    execute(admin, "INSERT INTO t VALUES (3)");
+
+    assertThat(refused("72000", job, "TABLE early")).contains("SET winnow.check_positions = off");
+
+    execute(job, "SET winnow.check_positions = off");
+    assertThat(rows(job, "TABLE early")).containsExactly("3");
+  }
+
+  @Test
+  void aSubqueryOfReturningIsCheckedToo() throws SQLException {
+    execute(admin, COPY + SWAP);
+    String insert = "INSERT INTO t VALUES (%d) RETURNING (SELECT count(*) FROM t WHERE _seq >= %d)";
+    long current = number(admin, "SELECT watermark()");
+
+    assertThat(rows(job, insert.formatted(3, current))).containsExactly("1");
+    assertThatThrownBy(() -> rows(job, insert.formatted(4, position)))
+        .hasMessageContaining("took the place of another");
   }
 
   @Test

@@ -2,7 +2,6 @@ package winnow.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -108,6 +106,7 @@ class SinkSuccessionTest {
         EMPTY + "|" + SWAP + "| INSERT INTO t VALUES (3) | DROP SINK s | INSERT INTO t TABLE old",
         EMPTY + "| INSERT INTO next TABLE t UNION SELECT 3 |" + SWAP,
         EMPTY + "|" + SWAP + "| INSERT INTO t SELECT sum(id) FROM old",
+        EMPTY + "|" + SWAP + "| INSERT INTO t VALUES ((SELECT max(id) FROM old))",
         EMPTY + "|" + SWAP + "| INSERT INTO t SELECT id + 2 FROM old",
         COPY + "| DROP TABLE t | CREATE TABLE t (id int PRIMARY KEY) | INSERT INTO t TABLE next"
       })
@@ -206,29 +205,42 @@ class SinkSuccessionTest {
     }
   }
 
-  @Test
-  void newRowsMayBeComparedWithTheOldTable() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TABLE staging EXCEPT TABLE old",
+        "SELECT * FROM staging s WHERE NOT EXISTS (SELECT FROM old WHERE id = s.id)",
+        "SELECT * FROM staging WHERE id NOT IN (TABLE old)",
+        "SELECT s.id FROM staging s LEFT JOIN old USING (id) WHERE old.id IS NULL",
+        "VALUES ((SELECT max(id) + 1 FROM t))"
+      })
+  void newRowsMayBeComparedWithTheOldTable(String rows) throws Exception {
     run(COPY + "|" + SWAP + "| CREATE TABLE staging (PRIMARY KEY (id)) AS SELECT 3 AS id");
     assertThat(create("")).isEmpty();
-    String insert = "INSERT INTO t TABLE staging EXCEPT TABLE old";
 
-    KnownBug.shows("twice", () -> run(insert));
+    run("INSERT INTO t " + rows);
 
-    run("SET winnow.check_copies = off |" + insert);
     assertThat(outcome()).isEmpty();
     assertThat(written()).containsExactly("1", "2", "3");
   }
 
-  @Test
-  void aSubqueryAmongValuesCopiesARowToo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "VALUES ((SELECT max(id) FROM old))",
+        "VALUES (3), (0 + (TABLE old ORDER BY 1 DESC LIMIT 1))",
+        "TABLE old EXCEPT TABLE t",
+        "SELECT g FROM generate_series(1, 3) g WHERE g IN (TABLE old)",
+        "SELECT g FROM generate_series(1, 3) g EXCEPT (SELECT generate_series(1, 3) EXCEPT TABLE old)"
+      })
+  void anOldKeyIsRefusedHoweverItIsFetched(String rows) throws Exception {
     run(COPY + " WHERE id < 2 |" + SWAP);
     assertThat(create("")).isEmpty();
-    var _ = catchThrowable(() -> run("INSERT INTO t VALUES ((SELECT max(id) FROM old))"));
-    assertThat(outcome()).isEmpty();
 
-    List<String> keys = written();
-    String bug = "a row that a subquery takes from the old table counts as new";
-    KnownBug.shows(bug, () -> assertThat(keys).as(bug).containsExactly("1", "2"));
+    assertThatThrownBy(() -> run("INSERT INTO t " + rows)).hasMessageContaining("twice");
+
+    assertThat(outcome()).isEmpty();
+    assertThat(written()).containsExactly("1", "2");
   }
 
   @Test

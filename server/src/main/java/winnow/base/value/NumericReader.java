@@ -101,9 +101,11 @@ final class NumericReader extends LongReader {
         throw ValueErrors.notFinite();
       }
       String hint =
-          text.contains(",")
-              ? "Write numbers with a point for decimals and without thousands separators."
-              : null;
+          text.endsWith("-")
+              ? "Write the minus sign before the number."
+              : text.contains(",")
+                  ? "Write numbers with a point for decimals and without thousands separators."
+                  : null;
       throw ValueErrors.syntax(Kind.NUMERIC, bytes, from, to, hint);
     }
     if (text.length() > MAX_CHARACTERS) {

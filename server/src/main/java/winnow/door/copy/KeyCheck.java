@@ -107,6 +107,6 @@ public record KeyCheck(Type type, boolean keysAreNumbers) {
     return new WinnowException(
         SqlState.BAD_FILE,
         "\"" + value + "\" is a floating-point number, which may have lost digits",
-        "Different keys could have become one. Write the column as whole numbers, decimals or text.");
+        "Different values could have become one. Write the column as whole numbers, decimals or text.");
   }
 }

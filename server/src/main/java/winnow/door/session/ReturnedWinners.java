@@ -16,9 +16,11 @@ import winnow.base.row.WinnowException;
 import winnow.base.value.Identifiers;
 import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.door.session.syntax.Script;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.transaction.Transaction;
 import winnow.query.exec.vector.Streams;
+import winnow.query.sql.syntax.Sql;
 import winnow.query.sql.syntax.Tokens;
 
 /**
@@ -40,9 +42,13 @@ final class ReturnedWinners {
         "SELECT %s\nFROM public.%s AS %s WHERE %3$s._seq >= $1 AND %3$s._seq < $2 ORDER BY %3$s._seq"
             .formatted(
                 returning.list(), Identifiers.quote(table), Identifiers.quote(returning.alias()));
+    // The bounds above are no job's position, but a subquery may have one.
+    boolean mayFollow = Script.hasSubquery(Sql.of(returning.list()));
     preparing =
-        () ->
-            new SessionQuery(node, session, sql, List.of(Type.INT8, Type.INT8)).withoutPositions();
+        () -> {
+          var winners = new SessionQuery(node, session, sql, List.of(Type.INT8, Type.INT8));
+          return mayFollow ? winners : winners.withoutPositions();
+        };
     query = preparing.get();
   }
 

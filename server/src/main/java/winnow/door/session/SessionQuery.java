@@ -307,6 +307,11 @@ public final class SessionQuery {
     session.transaction().noteCopy(table, plan, rows, wholeFrom, readAt);
   }
 
+  /** Says that the value of its last run has gone into the key of a row of this table. */
+  void noteKeyGivenTo(Table table) {
+    session.transaction().noteKeyFrom(plan, table, readAt);
+  }
+
   /** Whether it reads a table to which the transaction has added rows. */
   boolean readsOwnRows() {
     return !Collections.disjoint(plan.tables(), session.transaction().written());

@@ -25,13 +25,12 @@ import winnow.door.copy.PlainValues;
 import winnow.door.copy.Target;
 import winnow.door.session.backend.Cancellation;
 import winnow.door.session.syntax.Cell;
+import winnow.door.session.syntax.Script;
 import winnow.door.session.syntax.Statement;
 import winnow.door.session.syntax.ValueRows;
 import winnow.door.session.transaction.PendingRows;
 import winnow.query.exec.function.ColumnCast;
-import winnow.query.sql.syntax.Lexer;
 import winnow.query.sql.syntax.Sql;
-import winnow.query.sql.syntax.Token;
 
 /** INSERT ... VALUES. Constants and parameters go straight from their bytes into columns. */
 final class ValuesInsert {
@@ -64,7 +63,7 @@ final class ValuesInsert {
     this.node = node;
     this.session = session;
     this.insert = insert;
-    hasSubquery = Suppliers.memoize(() -> hasSubquery(insert.source()));
+    hasSubquery = Suppliers.memoize(() -> Script.hasSubquery(insert.source()));
     target = Writes.target(session, insert);
     zone = session.variables().zone();
     readings = new Reading[target.width()];
@@ -125,15 +124,6 @@ final class ValuesInsert {
         }
       }
     }
-  }
-
-  private static boolean hasSubquery(Sql rows) {
-    for (Lexer at = new Lexer(rows); at.sort() != Token.Sort.END; at.advance()) {
-      if (at.is("select") || at.is("table")) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private long addRows(List<Argument> arguments) {
@@ -262,7 +252,11 @@ final class ValuesInsert {
   private long evaluate(
       Cell.Expression expression, List<Argument> arguments, int column, ColumnBuilder into) {
     List<Argument> used = expression.parameters().stream().map(arguments::get).toList();
-    Column value = valueOf(query(expression), used, column);
+    SessionQuery query = query(expression);
+    Column value = valueOf(query, used, column);
+    if (target.isKey(column)) {
+      query.noteKeyGivenTo(target.table());
+    }
     for (InsertParameters.Doubt doubt : doubts.getOrDefault(expression, List.of())) {
       refuseLoss(expression, doubt, used, column, value);
     }

@@ -56,6 +56,7 @@ import winnow.query.projection.learn.Learning;
 import winnow.query.read.ReadService;
 import winnow.query.rewrite.KeptWinners;
 import winnow.query.rewrite.Plans;
+import winnow.query.rewrite.RowSources;
 import winnow.query.rewrite.TableTail;
 import winnow.query.rewrite.TypedCalls;
 import winnow.query.schedule.Priority;
@@ -104,6 +105,7 @@ public final class LocalQueryEngine implements QueryEngine {
       boolean listsTables,
       boolean listsNames,
       Set<Long> tables,
+      Set<Long> rowSources,
       @Nullable TableTail tail,
       KeptWinners keptWinners,
       Set<String> relations,
@@ -288,6 +290,7 @@ public final class LocalQueryEngine implements QueryEngine {
             Plans.has(plan, SystemRows::listsTables),
             Plans.has(plan, SystemRows::listsNames),
             runs ? Plans.tables(plan) : Set.of(),
+            runs ? RowSources.of(plan) : Set.of(),
             TableTail.of(plan),
             KeptWinners.of(plan, text.keys),
             planned.relations(),

@@ -76,6 +76,11 @@ public interface QueryEngine {
     /** The ids of the tables that it scans. */
     Set<Long> tables();
 
+    /** Those from which its rows may come. Others only rule rows out. */
+    default Set<Long> rowSources() {
+      return tables();
+    }
+
     /** Null unless it gives all of one table's rows from some number on. */
     default @Nullable TableTail tail() {
       return null;

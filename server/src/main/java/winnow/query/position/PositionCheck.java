@@ -31,8 +31,12 @@ import winnow.query.rewrite.Plans;
  */
 public final class PositionCheck {
   private static final String DATA_EXCEPTION = "22";
+  private static final String IN_A_VIEW =
+      " If the test is a view's, add the bound to that view, or SET %s = off."
+          .formatted(QueryContext.CHECK_POSITIONS);
   private static final String ADD_A_BOUND =
-      "Add AND _seq >= n to the table's conditions. A job that follows the table gives its last position as n, and a report gives 0.";
+      "Add AND _seq >= n to the table's conditions. A job that follows the table gives its last position as n, and a report gives 0."
+          + IN_A_VIEW;
 
   private final QueryAttempt query;
   private final List<Use> plainBounds;
@@ -106,7 +110,8 @@ public final class PositionCheck {
   private void check(Use use) {
     Bound bound = use.bound();
     boolean isVouched = isVouched(use);
-    for (VoidPositions voids : voidsOf(use.rows(), use)) {
+    for (VoidPositions all : voidsOf(use.rows(), use)) {
+      VoidPositions voids = all.withoutEmptyFloor();
       if (bound == null) {
         if (voids.exist() && !isVouched) {
           throw unchecked(voids, "uses _seq or arrival_time in a way that could be a position");
@@ -238,6 +243,7 @@ public final class PositionCheck {
                   span.remedy(),
                   mayBeVouched
                       ? "A report, such as one over the last hour, can add AND _seq >= 0."
+                          + IN_A_VIEW
                       : "Any other reader can SET %s = off."
                           .formatted(QueryContext.CHECK_POSITIONS)));
     }

@@ -69,13 +69,25 @@ record VoidPositions(
     return new VoidPositions(query, scan, floor, replacedAt, Restoration.gaps(catalog));
   }
 
+  /**
+   * For all but plain bounds, whose answers lack nothing while no row lies below the floor. A
+   * restore leaves out of that count the rows that its backup lacked.
+   */
+  VoidPositions withoutEmptyFloor() {
+    return hasEmptyFloor() ? new VoidPositions(query, scan, 0, replacedAt, gaps) : this;
+  }
+
+  private boolean hasEmptyFloor() {
+    return query.floorOf(scan).expired().rows() == 0 && gaps.isEmpty();
+  }
+
   boolean exist() {
     return floor > 0 || replacedAt > 0 || !gaps.isEmpty();
   }
 
   /** Whether a row that is sought here may be missing because it has expired, or its key has. */
   boolean mayLackRows() {
-    return query.floorOf(scan).firstKeptAt(query.watermark()) > 0;
+    return !hasEmptyFloor() && query.floorOf(scan).firstKeptAt(query.watermark()) > 0;
   }
 
   /** Completes a sentence that says why positions are checked. */

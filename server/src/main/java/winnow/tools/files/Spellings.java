@@ -25,7 +25,7 @@ enum Spellings {
           "\""
               + value
               + "\" would not be kept as it is written: the first rows made this a column of numbers",
-          "Drop the table, and make it with this column as text.");
+          "Create the table yourself, with this column as text, and load the file into it.");
     }
   }
 

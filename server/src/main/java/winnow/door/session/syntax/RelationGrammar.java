@@ -297,7 +297,8 @@ final class RelationGrammar {
     if (in.accept("rename", "to")) {
       return new Statement.Rename(kind, name, ifExists, null, in.identifier());
     } else if (kind == RelationKind.MATERIALIZED_VIEW) {
-      throw in.unsupportedHere("ALTER MATERIALIZED VIEW ... ", "It can only be renamed.");
+      throw in.unsupportedHere(
+          "ALTER MATERIALIZED VIEW ... ", "Use RENAME TO, or drop it and create it again.");
     } else if (kind == RelationKind.VIEW) {
       throw in.unsupportedHere("ALTER VIEW ... ", "Use RENAME TO, or CREATE OR REPLACE VIEW.");
     } else if (in.accept("rename")) {

@@ -82,6 +82,16 @@ public final class Script {
     return text.toString();
   }
 
+  /** Whether these expressions may read a table. */
+  public static boolean hasSubquery(Sql expressions) {
+    for (Lexer at = new Lexer(expressions); at.sort() != Sort.END; at.advance()) {
+      if (at.is("select") || at.is("table")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Statement command() {
     in.require(in.lexer().sort() == Sort.WORD);
     int start = in.lexer().start();

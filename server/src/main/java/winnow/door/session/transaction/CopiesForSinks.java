@@ -19,6 +19,7 @@ import winnow.cluster.ledger.SinkHistory;
 import winnow.cluster.ledger.SinkHistory.Copy;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.query.engine.QueryEngine;
+import winnow.query.rewrite.KeptWinners;
 
 /**
  * The rows that a transaction copies from tables that have had a sink. The {@link SinkHistory}
@@ -34,17 +35,26 @@ record CopiesForSinks(PMap<CopiesForSinks.Pair, Copy> copies) {
 
   record Pair(long table, long source) {}
 
-  /** After so many rows of a query, which read at this watermark, have gone into a table. */
+  /**
+   * After so many rows of a query, which read at this watermark, have gone into a table.
+   *
+   * @param kept what is known of those rows
+   */
   CopiesForSinks after(
-      Table target, QueryEngine.Prepared query, long rows, long watermark, LedgerState state) {
+      Table target,
+      QueryEngine.Prepared query,
+      KeptWinners kept,
+      long rows,
+      long watermark,
+      LedgerState state) {
     PMap<Pair, Copy> all = copies;
     // A table's own rows lose in it, so what wins of them is new.
-    Set<Long> others = Sets.difference(query.tables(), Set.of(target.id()));
+    Set<Long> others = Sets.difference(query.rowSources(), Set.of(target.id()));
     for (long read : rows == 0 ? Set.<Long>of() : others) {
       for (long origin : SinkHistory.originsOf(state.catalog(), read)) {
         Pair pair = new Pair(target.id(), origin);
         Copy before = all.getOrDefault(pair, new Copy(0, 0, 0));
-        if (origin == read && query.keptWinners().hasOnlyRowsOf(read) && isKnown(before)) {
+        if (origin == read && kept.hasOnlyRowsOf(read) && isKnown(before)) {
           long end = Math.max(before.sourceEndSeq(), SinkHistory.endOfRows(state, read, watermark));
           all = all.plus(pair, new Copy(before.rows() + rows, 0, end));
         } else {

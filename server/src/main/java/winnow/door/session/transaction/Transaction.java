@@ -31,6 +31,7 @@ import winnow.door.session.setting.Notice;
 import winnow.door.session.setting.Variables;
 import winnow.door.session.syntax.Statement;
 import winnow.query.engine.QueryEngine;
+import winnow.query.rewrite.KeptWinners;
 import winnow.rows.ingest.RowWrite;
 
 /** A session's current transaction: begun with BEGIN, or implicit up to the next sync. */
@@ -122,7 +123,14 @@ public final class Transaction {
     copied =
         copied.with(
             copied.added().afterCopy(copy, query, wholeFrom, readAt, state.catalog()),
-            copied.forSinks().after(copy, query, count, readAt, state));
+            copied.forSinks().after(copy, query, query.keptWinners(), count, readAt, state));
+  }
+
+  /** Notes that a query has given a value for the key of one of a table's new rows. */
+  public void noteKeyFrom(QueryEngine.Prepared query, Table table, long readAt) {
+    CopiesForSinks copies =
+        copied.forSinks().after(table, query, KeptWinners.NONE, 1, readAt, node.ledger().state());
+    copied = copied.with(copied.added(), copies);
   }
 
   /** Whether another connection has dropped a column that its reads or its earlier rows have. */
