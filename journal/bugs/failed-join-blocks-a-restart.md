@@ -6,8 +6,19 @@
 
 **Cause.** A sole voter waits for every member, since its folder may be from before the others became voters.
 
-**Open. A fix was tried and undone** (f0026161). It asked joining members, and did not wait for them. But an image of the machine from when all others were joining would then serve an old history, where it waits today. That trades an outage for lost rows.
+**Fix.** A node with an empty folder tries its SQL port before it joins. If it fails later, the leader marks it down, and from then on it counts as a node that never came:
+a restarted sole voter asks it and listens for a second, but waits only if `--join` or the founding record names its address. The record names it again as soon as it is up.
+With more voters, the leader retires such a member after 5 minutes.
 
-**Left to try.** The leader can retire a member that has long been joining, and a newcomer can bind its ports before it joins. Neither ends the wait in all cases.
+| Attempt | Outcome |
+|---|---|
+| Wait for no joining member (f0026161) | Undone. An image from any ordinary join would serve an old history, although `--join` named the newcomer. |
+| Have a sole voter retire a newcomer that stays down | A retired member's address is excused for good, so it breaks the same guard of `--join`. The wait would also last until then, and a short time ends newcomers that are only cut off. |
+| Retire it, and let it come back under its number | Much relies on retirement being final. Not built. |
 
-**Test.** `RestartTest.aSoleVoterDoesNotWait…`, which is expected to fail.
+**What it trades.** An image of a whole machine whose only other members were failed newcomers, with no `--join`, now starts. So does the image from before they came, which is [a stated limit](../../docs/operating/tolerance.md#old-images-of-whole-machines).
+Any fix has such an image, namely the folder of the restart that is to succeed.
+
+**What is left.** A sole voter that stops within about a second of the newcomer's death has not marked it down, and waits. Its bytes are those of an image from a join that went on.
+
+**Tests.** `RestartTest.aSoleVoterDoesNotWait…`, `anImageWaitsForANewcomer…` and `aNewcomerThatStaysDown…`; `FailedJoinsTest`.

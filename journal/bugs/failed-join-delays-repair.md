@@ -6,6 +6,7 @@
 
 **Cause.** `Absences` counted every member that is down and not retired, and more than F of those are an outage, which repair waits out for 30 times as long. `Acknowledgements` took the newcomer for a fault too.
 
-**Fix.** Both ask `Cluster.missing`, which leaves out members that are still joining. A small cluster's restart still waits for such a member, which is a known issue.
+**Fix.** Both ask `Cluster.missing`, which leaves out members that are still joining.
+`Cluster` has since named all the sets, and code outside `cluster/` may not walk the whole map. Seven sizes had counted every member ever retired, among them the room for unjudged keys.
 
-**Test.** `AbsencesTest`.
+**Test.** `AbsencesTest`, `ImportsTest`.

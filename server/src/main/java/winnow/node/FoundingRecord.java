@@ -66,7 +66,7 @@ final class FoundingRecord {
     }
     noted = cluster;
     Stream<String> others =
-        Stream.concat(cluster.active().stream(), cluster.joining().stream())
+        Stream.concat(cluster.active().stream(), cluster.joining().stream().filter(Member::up))
             .sorted(Comparator.comparing((Member member) -> !member.voter()))
             .map(member -> member.place().link())
             .filter(other -> !other.equals(link))

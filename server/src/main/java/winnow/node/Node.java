@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.Socket;
 import java.nio.channels.FileChannel;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -86,6 +87,9 @@ public final class Node {
             SqlState.WRONG_STATE, "another node is running in " + config.folder());
       }
       LevelFile.follow(disk, Node::leave);
+      if (RaftLedger.isBlank(disk)) {
+        trySqlPort(config);
+      }
       Secrets secrets = config.secrets();
       List<String> names = List.of(config.advertisedHost(), "localhost", "127.0.0.1");
       CertificateWatch certificates = secrets == null ? null : new CertificateWatch(secrets, names);
@@ -113,6 +117,14 @@ public final class Node {
       LOG.info("Node {} serves SQL at {}", ledger.self(), config.place().sql());
       LOG.warn("Stopping: {}", WinnowException.await(ledger.stopped()));
       return 0;
+    }
+  }
+
+  /** So that a node which could not serve does not join. The other ports open before it does. */
+  private static void trySqlPort(NodeConfig config) throws IOException {
+    try (Socket unopened = new Socket()) {
+      unopened.setReuseAddress(true);
+      unopened.bind(Addresses.resolve(config.listen()));
     }
   }
 

@@ -74,6 +74,11 @@ public record Cluster(
     return unretired.stream().filter(member -> !member.counts()).toList();
   }
 
+  /** The members that went down before they became active, and so have never held anything. */
+  public List<Member> failedNewcomers() {
+    return unretired.stream().filter(Member::isFailedNewcomer).toList();
+  }
+
   /** The members that are down and may hold something, as one that is still joining does not. */
   public List<Integer> missing() {
     return counted.stream().filter(member -> !member.up()).map(Member::id).toList();

@@ -94,6 +94,10 @@ public record Member(
     return phase == Phase.ACTIVE || phase == Phase.DRAINING;
   }
 
+  public boolean isFailedNewcomer() {
+    return phase == Phase.JOINING && !up;
+  }
+
   /** What is wrong with its machine, if it is marked for another cause than its work. */
   public @Nullable LagCause slowness() {
     return lagging == LagCause.LEADING || lagging == LagCause.FULL ? null : lagging;

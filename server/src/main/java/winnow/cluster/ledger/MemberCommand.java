@@ -82,6 +82,17 @@ public sealed interface MemberCommand extends Command {
     }
   }
 
+  /** Retires a newcomer, provided that it has not come back since the proposer looked. */
+  record RetireNewcomer(int member) implements MemberCommand {
+    public static final int LEVEL = 4;
+
+    @Override
+    public LedgerState apply(LedgerState state) {
+      Member newcomer = find(state, member);
+      return newcomer.isFailedNewcomer() ? put(state, newcomer.in(Member.Phase.RETIRED)) : state;
+    }
+  }
+
   /** A member has come back, with its disk, at other addresses or in another zone. */
   record Move(int member, Member.Place place) implements MemberCommand {
     @Override

@@ -28,6 +28,7 @@ import winnow.cluster.raft.log.LedgerEntry;
 import winnow.cluster.raft.log.Proposal;
 import winnow.cluster.raft.log.Voters;
 import winnow.cluster.raft.membership.AddressClaim;
+import winnow.cluster.raft.membership.FailedNewcomers;
 import winnow.cluster.raft.membership.VoterPlan;
 import winnow.cluster.time.StampKeeper;
 
@@ -65,6 +66,7 @@ public final class MembershipManager {
   private final int formerLeader;
   private final Supplier<AddressClaim.Caller> caller;
   private final Liveness liveness;
+  private final FailedNewcomers newcomers;
   private final long awayMillis;
   private final long founderLeavesAtMillis;
   private final Map<Command, Long> decreedAtMillis = new HashMap<>();
@@ -95,6 +97,7 @@ public final class MembershipManager {
     this.caller = caller;
     liveness = new Liveness(self, host.nowMillis(), host.patience());
     awayMillis = awayMillis(host);
+    newcomers = new FailedNewcomers(awayMillis);
     founderLeavesAtMillis =
         host.nowMillis() + (formerLeader == Network.NOBODY ? 0 : FOUNDER_STAYS_MILLIS);
   }
@@ -187,6 +190,7 @@ public final class MembershipManager {
       decree(new MemberCommand.SetVoters(voters.current()));
     } else if (!adjustVoters(cluster, voters.current())) {
       retireDrained(state);
+      newcomers.overdue(state, now).forEach(this::decree);
     }
   }
 

@@ -192,7 +192,20 @@ public final class Surveyor {
   }
 
   private boolean isListening() {
-    return alone && roster.others().isEmpty() && host.nowMillis() < listensUntilMillis;
+    return alone && awaitedIfAlone().isEmpty() && host.nowMillis() < listensUntilMillis;
+  }
+
+  /**
+   * Those who may have become voters since a sole voter's folder was written. A newcomer that had
+   * failed by then counts as one that had never come: it is awaited if its address is {@linkplain
+   * #expect expected}.
+   */
+  private Set<Integer> awaitedIfAlone() {
+    Set<Integer> awaited = roster.others();
+    roster.cluster().failedNewcomers().stream()
+        .filter(newcomer -> !unheardSeeds.contains(newcomer.place().link()))
+        .forEach(newcomer -> awaited.remove(newcomer.id()));
+    return awaited;
   }
 
   boolean isBusy() {
@@ -331,8 +344,11 @@ public final class Surveyor {
     }
     review(reviewed);
     Survey polled = reviewed.survey();
-    if (alone || polled.lostOfPair().isPresent()) {
+    if (polled.lostOfPair().isPresent()) {
       polled.await(roster.others());
+    } else if (alone) {
+      polled.ask(roster.others());
+      polled.await(awaitedIfAlone());
     } else if (!polled.voters().pair().isEmpty()) {
       polled.ask(roster.others());
     }

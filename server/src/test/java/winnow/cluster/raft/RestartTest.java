@@ -113,14 +113,56 @@ class RestartTest {
       TestNode founder = cluster.node(0);
       Member.Place never = TestNode.place(TestPorts.freeAddress(), "");
       founder.ledger().propose(new MemberCommand.Join(2, never, true)).join();
-      write(founder, 1);
+      awaitState(founder, state -> !state.cluster().isUp(2));
+      long version = write(founder, 1);
       founder.stop();
 
       founder.start();
 
+      assertThat(version(founder)).isEqualTo(version);
+    }
+  }
+
+  /** The image is from before the newcomer was marked down, or from after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImageWaitsForANewcomerThatWasUpOrThatItsOptionsName(boolean down) {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      TestNode founder = cluster.node(0);
+      String planned = TestPorts.freeAddress();
+      founder.holdClock(!down);
+      retry(
+          () ->
+              founder
+                  .ledger()
+                  .propose(new MemberCommand.Join(2, TestNode.place(planned, ""), true)));
+      awaitState(founder, state -> state.cluster().isUp(2) != down);
+      founder.stop();
+      founder.holdClock(false);
+
+      founder.start(down ? List.of(planned) : List.of(), null);
+
       await("service or a long wait", () -> founder.serves() || founder.giveUp().isNotable());
-      KnownBug.shows(
-          "the awaited", () -> assertThat(founder.awaited()).as("the awaited").isEmpty());
+      assertThat(founder.awaited()).containsExactly("2");
+    }
+  }
+
+  @Test
+  void aNewcomerThatStaysDownIsRetired() {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      TestNode node = cluster.node(0);
+      Member.Place never = TestNode.place(TestPorts.freeAddress(), "");
+      retry(() -> node.ledger().propose(new MemberCommand.Join(2, never, true)));
+      awaitState(node, state -> !state.cluster().isUp(4));
+
+      await(
+          "its retirement",
+          () -> {
+            cluster.nodes.forEach(each -> each.skip(200));
+            return node.ledger().state().cluster().isRetired(4);
+          });
+
+      assertThat(node.ledger().state().cluster().active()).hasSize(3);
     }
   }
 
