@@ -1,5 +1,11 @@
 package winnow.sim;
 
+import winnow.query.read.ReadPlan;
+import winnow.verdict.index.Sought;
+import winnow.base.row.KeyEncoding;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.Table;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,28 +123,93 @@ class LostEntriesTest {
         60_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 7})
+  void otherTablesAreJudgedAfterADropIsLost(int nodes) {
+    KeyedTable t = new KeyedTable(6, nodes, SETTINGS);
+    Table gone = loseADrop(t);
+    t.world.nodes().forEach(SimNode::start);
+    t.world.runFor(10_000);
+
+    t.write(0, 20, 2);
+
+    assertThat(t.winners()).isEqualTo(values(10, 20));
+    assertThatThrownBy(() -> t.world.await(resend(t, gone))).hasMessageContaining("keys are lost");
+    assertThatThrownBy(() -> t.world.await(lookUp(t, gone))).hasMessageContaining("keys are lost");
+    t.world.consensus().commit(new CatalogCommand.DropTable(gone.id()));
+    t.write(0, 30, 2);
+    assertThat(t.winners()).isEqualTo(values(10, 30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aResendOfALostKeyIsNeitherAcknowledgedNorShown(int nodes) {
+    KeyedTable t = new KeyedTable(6, nodes, SETTINGS);
+    Table gone = loseADrop(t);
+    long before = t.state().watermark();
+    t.world.nodes().forEach(SimNode::start);
+    t.world.runUntil(() -> t.world.nodes().stream().allMatch(n -> t.services(n) != null), 10_000);
+
+    assertThatThrownBy(() -> t.world.await(resend(t, gone))).hasMessageContaining("be judged");
+
+    t.write(0, 20, 2);
+    assertThat(t.winners()).isEqualTo(values(10, 20));
+    assertThatThrownBy(() -> ReadPlan.requireReadable(t.state(), before + 1, gone.id()))
+        .hasMessageContaining("lost keys");
+  }
+
   @Test
-  void otherTablesAreJudgedAfterADropIsLost() {
-    KeyedTable t = new KeyedTable(6, 1, SETTINGS);
+  void keysAreNotGivenUpWhileAHolderIsAway() {
+    KeyedTable t = new KeyedTable(7, 3, SETTINGS);
+    t.write(0, 1000, 1);
+    closeExtents(t);
+    t.world.runFor(5_000);
+    t.world.nodes().forEach(SimNode::kill);
+    for (SimNode node : t.world.nodes().subList(0, 2)) {
+      node.disk().names().stream()
+          .filter(name -> name.startsWith("keys/") || name.startsWith("segments/"))
+          .toList()
+          .forEach(node.disk()::lose);
+      node.start();
+    }
+    t.world.runFor(300_000);
+
+    t.node(2).start();
+    t.world.runFor(30_000);
+
+    t.write(0, 2000, 2);
+    assertThat(t.winners()).isEqualTo(values(1000, 2000));
+  }
+
+  /** Leaves all nodes stopped, with a table that has the key 0 and no file. */
+  private static Table loseADrop(KeyedTable t) {
     long id =
         t.world
             .consensus()
             .commit(new CatalogCommand.CreateTable("gone", t.table.fields(), List.of(0)));
     t.world.runFor(1_000);
-    Batch row = Batch.of(LongColumn.of(0), LongColumn.of(0));
-    t.world.await(t.services(t.node(0)).ingest().write(1, t.state().catalog().table(id), row));
+    Table gone = t.state().catalog().table(id);
+    t.world.await(resend(t, gone));
     t.write(0, 10, 1);
     long kept = t.world.consensus().position();
     t.world.consensus().commit(new CatalogCommand.DropTable(id));
     t.write(10, 20, 1);
-    t.world.runFor(5_000);
-    goBack(t, kept, t.world.nodes());
+    t.world.runFor(7_000);
+    t.world.nodes().forEach(SimNode::kill);
+    t.world.consensus().goBackTo(kept);
+    return gone;
+  }
 
-    KnownBug.shows("still waiting", () -> t.write(0, 20, 2));
+  private static CompletableFuture<Long> resend(KeyedTable t, Table table) {
+    Batch row = Batch.of(LongColumn.of(0), LongColumn.of(0));
+    return t.services(t.node(0)).ingest().write(2, table, row);
+  }
 
-    t.world.consensus().commit(new CatalogCommand.DropTable(id));
-    t.write(0, 20, 2);
-    assertThat(t.winners()).isEqualTo(values(10, 20));
+  private static CompletableFuture<?> lookUp(KeyedTable t, Table table) {
+    BytesColumn key = KeyEncoding.encode(Batch.of(LongColumn.of(0)));
+    return t.services(t.node(0))
+        .lookup()
+        .find(t.state(), t.state().watermark(), table.id(), key, Sought.WINNER);
   }
 
   /** Waits until the rows are cut down to their keys. A duplicate gives the floor its number. */

@@ -99,6 +99,24 @@ public sealed interface LifetimeCommand extends CatalogCommand {
     }
   }
 
+  /**
+   * Lets the key index go on without a table, some of whose keys no index and no holder has. Its
+   * entry is a fence, so the table takes no more rows. Those that still lack their verdicts can get
+   * no right ones, so it is then refused at all later watermarks.
+   */
+  record LoseKeys(long table) implements LifetimeCommand {
+    public static final int LEVEL = 4;
+
+    @Override
+    public LedgerState apply(LedgerState state) {
+      LedgerState next = with(state, table, lifetimeOf(state, table).withKeysLost());
+      if (Backlog.hasRowsOf(state, table) || state.extents().endSeqOf(table) > state.watermark()) {
+        next = next.with(next.order().doubt(table, state.watermark()));
+      }
+      return new OrderCommand.Fence(state.index()).apply(next);
+    }
+  }
+
   /** Keeps a rule from expiring rows after an admin has changed it. */
   record RequireRetention(long table, String retention) implements LifetimeCommand {
     @Override

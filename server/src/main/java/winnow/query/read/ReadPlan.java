@@ -178,7 +178,10 @@ public record ReadPlan(
     if (doubted != null && watermark > doubted) {
       throw new WinnowException(
           SqlState.DATA_CORRUPTED,
-          "copies of the key index disagree about this table's rows from number " + doubted + " on",
+          (state.catalog().objects().lifetimeOf(table).keysLost()
+                  ? "lost keys leave no verdicts for this table's rows from number %d on"
+                  : "copies of the key index disagree about this table's rows from number %d on")
+              .formatted(doubted),
           "Run winnow verify. SET winnow.as_of = " + doubted + " reads the rows before them.");
     }
   }

@@ -42,6 +42,7 @@ public final class KeyMinima {
 
   /** Throws if a row lies in a period that the catalog has closed. */
   void requireOpen(Catalog catalog, long tableId) {
+    catalog.objects().lifetimeOf(tableId).requireKeys();
     ClosedPeriod closed = catalog.closedOf(tableId);
     Table table = closed.closings().isEmpty() ? null : catalog.table(tableId);
     if (table != null) {

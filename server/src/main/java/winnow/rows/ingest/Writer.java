@@ -1,5 +1,6 @@
 package winnow.rows.ingest;
 
+import winnow.base.row.Table;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +109,7 @@ public final class Writer implements Ingest {
         .thenCompose(accounts::whenPrompt)
         .thenApply(
             endSeq -> {
+              write.parts().forEach(part -> requireJudged(part.table(), endSeq));
               eagerFeeds.acknowledged(feed, score, arrivalMillis, context.host().nowMillis());
               return endSeq;
             });
@@ -116,7 +118,14 @@ public final class Writer implements Ingest {
   @Override
   public CompletableFuture<Long> write(LargeWrite write) {
     try {
-      return large.add(write).thenCompose(accounts::whenPrompt);
+      return large
+          .add(write)
+          .thenCompose(accounts::whenPrompt)
+          .thenApply(
+              endSeq -> {
+                write.portions().forEach(portion -> requireJudged(portion.table(), endSeq));
+                return endSeq;
+              });
     } catch (WinnowException tooLarge) {
       return CompletableFuture.failedFuture(tooLarge);
     }
@@ -126,6 +135,19 @@ public final class Writer implements Ingest {
   public boolean hasRoomForChangeOfTable() {
     return unansweredWholes.get()
         < 2 * AtomicWrites.mostRepeats(context.ledger().state().cluster());
+  }
+
+  /** Rows that were waiting for their verdicts when their table's keys were lost never show. */
+  private void requireJudged(Table table, long endSeq) {
+    LedgerState state = context.ledger().state();
+    if (endSeq > state.order().doubted().getOrDefault(table.id(), Long.MAX_VALUE)
+        && state.catalog().objects().lifetimeOf(table.id()).keysLost()) {
+      throw new WinnowException(
+          SqlState.OUTCOME_UNKNOWN,
+          "some keys of table \"%s\" are lost, so its new rows cannot be judged"
+              .formatted(table.name()),
+          "Send them again once the table has been replaced.");
+    }
   }
 
   private void post(PendingWrite write) {

@@ -58,14 +58,15 @@ final class Losses {
             loop);
   }
 
-  void survey(List<Holding> lacked) {
+  /** Returns those of the lacked holdings that are lost. */
+  List<Holding> survey(List<Holding> lacked) {
     Set<Id> ids = lacked.stream().map(Id::new).collect(Collectors.toSet());
     failuresInARow.keySet().retainAll(ids);
-    tables =
-        failuresInARow.entrySet().stream()
-            .filter(failures -> failures.getValue() >= FAILURES_UNTIL_LOST)
-            .map(failures -> failures.getKey().table)
-            .distinct()
+    List<Holding> lost =
+        lacked.stream()
+            .filter(one -> failuresInARow.getOrDefault(new Id(one), 0) >= FAILURES_UNTIL_LOST)
             .toList();
+    tables = lost.stream().map(Holding::table).distinct().toList();
+    return lost;
   }
 }

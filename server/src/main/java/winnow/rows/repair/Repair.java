@@ -199,7 +199,7 @@ public final class Repair {
         moves.add(log);
       }
     }
-    losses.survey(lacked);
+    store.noteLost(losses.survey(lacked));
     noteLacking(lacked);
     noteShortfall(beganPass);
     if (isJustBack(state.cluster())) {

@@ -1,5 +1,6 @@
 package winnow.rows.store;
 
+import java.util.List;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,7 @@ public final class LocalStore implements Store {
   private final Transfers transfers;
   private final DroppedTables dropped;
   private volatile @Nullable ColdCache cold;
+  private volatile List<Holding> lost = List.of();
 
   private LocalStore(Host host, Ledger ledger) {
     this.ledger = ledger;
@@ -153,6 +155,23 @@ public final class LocalStore implements Store {
     if (file != null) {
       extentFiles.markDamaged(file, "a read failed");
     }
+  }
+
+  /** Replaces what {@link #isLost} goes by. */
+  public void noteLost(List<Holding> holdings) {
+    lost = holdings;
+  }
+
+  @Override
+  public boolean isLost(long table, long extent) {
+    boolean archived = Holding.find(ledger.state(), table, extent) == null;
+    return lost.stream()
+        .filter(holding -> holding.table() == table)
+        .anyMatch(
+            holding ->
+                holding.form() == Holding.Form.PLACEMENT_GROUP
+                    ? archived
+                    : holding.extent() == extent);
   }
 
   /** Opens a segment, whether or not the ledger has it yet. */

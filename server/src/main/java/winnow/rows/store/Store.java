@@ -22,6 +22,11 @@ public interface Store {
   /** Says that reading this copy raised DATA_CORRUPTED, so that it is repaired. */
   void reportDamage(long table, long extent);
 
+  /** Whether this node lacks a sound copy, and has asked all other holders for one in vain. */
+  default boolean isLost(long table, long extent) {
+    return false;
+  }
+
   /**
    * Runs a read on a store whose copies also have their cold rows. Those raise {@link
    * ColdBytes#NOT_FETCHED} until their bytes have come. Then the read runs again, unless it has

@@ -254,11 +254,13 @@ public final class Sequencer {
     }
   }
 
+  /** Those of tables whose keys the index has dropped. */
   private RoaringBitmap droppedRows(Round round) {
     Catalog catalog = state.catalog();
     RoaringBitmap rows = new RoaringBitmap();
     for (Round.Slice slice : round.slices()) {
-      if (slice.extent() < catalog.version() && catalog.table(slice.table()) == null) {
+      if ((slice.extent() < catalog.version() && catalog.table(slice.table()) == null)
+          || catalog.objects().lifetimeOf(slice.table()).keysLost()) {
         long start = slice.firstSeq() - round.firstSeq();
         rows.add(start, start + slice.rows());
       }

@@ -1,5 +1,6 @@
 package winnow.verdict.shard;
 
+import winnow.cluster.ledger.catalog.TableLifetime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -155,6 +156,7 @@ final class CopyRace<T> {
 
   private void failed(WinnowException failure) {
     if (failure.state().equals(SqlState.UNDEFINED_TABLE)
+        || failure.state().equals(TableLifetime.KEYS_LOST)
         || failure.state().equals(ExpiryBound.EXPIRED)) {
       cancelTimer();
       result.completeExceptionally(failure);

@@ -57,7 +57,9 @@ public final class Judging implements KeyLookup {
     new Shuffle(context, splitter, router, shards, sending).start();
     new KeySupply(context, reader, shards).start();
     new Rechecker(context, shards).start();
-    new Placer(context, host.loop("judge-placer")).start();
+    Loop placing = host.loop("judge-placer");
+    new Placer(context, placing).start();
+    new LostKeys(context).listen(placing);
     Gauge.builder("winnow.judge.keys", shards::keys).register(host.meters());
     return new Judging(
         shards,

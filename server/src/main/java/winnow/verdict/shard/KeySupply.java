@@ -76,7 +76,11 @@ final class KeySupply {
 
   private Stretch read(LedgerState state, ReadKeys request) {
     if (request.maxBytes() != ReadKeys.WHOLE) {
-      return reader.read(state, request.span(), request.range(), request.maxBytes(), shared);
+      try {
+        return reader.read(state, request.span(), request.range(), request.maxBytes(), shared);
+      } catch (WinnowException failure) {
+        throw LostKeys.explain(failure, reader.store(), request.span());
+      }
     }
     long maxBytes = request.stepBytes() > 0 ? request.stepBytes() : ReadKeys.WHOLE;
     return reader.readWithLosers(state, request.span(), request.range(), maxBytes);

@@ -140,9 +140,7 @@ final class Lookups {
         && SpentKeys.isAnyOf(state, request.table(), request.keys())) {
       throw floor.refusal(request.watermark());
     }
-    if (Shards.isDropped(state, request.table())) {
-      throw new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped");
-    }
+    Shards.requireIndexed(state, request.table());
     return found;
   }
 

@@ -197,6 +197,9 @@ final class Messages {
     }
   }
 
+  /** Tells the leader that a copy cannot catch up, since some keys of a table are lost. */
+  record StuckOnLoss(HashRange range, long table) implements Message {}
+
   /**
    * Tells the leader what a node's shards need of it.
    *

@@ -148,8 +148,9 @@ final class RawKeys {
     // Every range asks the same holder, which then reads the keys once for all of them.
     List<Integer> holders = cursor.source.holders();
     int usual = holders.get(new SplittableRandom(all.extent()).nextInt(holders.size()));
-    return CatchUp.firstOf(
+    return LostKeys.fromAnyHolder(
         context,
+        all.table(),
         context.byPromise(context.ledger().state(), holders, usual),
         holder ->
             context

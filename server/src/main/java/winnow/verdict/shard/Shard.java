@@ -124,6 +124,7 @@ final class Shard {
   private long caughtUpUntilMillis = Long.MIN_VALUE;
   private long learnedUntilMillis = Long.MIN_VALUE;
   private long emptiedAtRound;
+  private @Nullable Long stuckOnTable;
 
   Shard(
       ShardContext context,
@@ -179,6 +180,11 @@ final class Shard {
 
   long next() {
     return next;
+  }
+
+  /** The table whose lost keys stopped its last try to catch up. */
+  @Nullable Long stuckOnTable() {
+    return stuckOnTable;
   }
 
   /** Whether it is at the watermark, or was a moment ago. */
@@ -390,7 +396,7 @@ final class Shard {
         };
     for (long table : index.judge(pieces, lose, decided)) {
       LedgerState state = context.ledger().state();
-      if (!Shards.isDropped(state, table)
+      if (!Shards.isUnindexed(state, table)
           && batch.getFirst().round().firstSeq() >= SpentKeys.endSeq(state, table)) {
         throw new WinnowException(
             SqlState.DATA_CORRUPTED,
@@ -450,6 +456,7 @@ final class Shard {
         catchUp.fetch(state, index.judged()),
         winners -> {
           fetching = false;
+          stuckOnTable = null;
           if (indexManager.index() == index) {
             if (winners.endSeq() >= state.watermark()) {
               caughtUpUntilMillis = startMillis + CAUGHT_UP_MILLIS;
@@ -462,6 +469,7 @@ final class Shard {
         failure -> {
           LOG.debug("key shard {} cannot catch up: {}", name.stem(), failure.getMessage());
           fetching = false;
+          stuckOnTable = LostKeys.tableOf(failure);
           fetchAfterMillis = context.now() + RETRY_MILLIS;
         });
   }

@@ -1,5 +1,7 @@
 package winnow.verdict.shard;
 
+import winnow.base.row.WinnowException;
+import winnow.base.row.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -343,6 +345,7 @@ final class Shards {
         discardOnceSure(shard);
       } else if (shard.role() == Role.SERVING) {
         shedSpentKeys(shard);
+        LostKeys.report(context, shard);
       }
     }
     shards = shards.stream().filter(shard -> !shard.indexManager.isGone()).toList();
@@ -385,6 +388,19 @@ final class Shards {
         && room.admitsRewrite(shard, shard.spent.likelyBytesLeft(index))) {
       addGeneration(shard.name.range()).become(Role.SUCCESSOR);
     }
+  }
+
+  /** Whether an index may lack any of a table's keys, since it is dropped or has lost some. */
+  static boolean isUnindexed(LedgerState state, long table) {
+    return isDropped(state, table) || state.catalog().objects().lifetimeOf(table).keysLost();
+  }
+
+  /** Call it after reading an index, with a state that is no older than that reading. */
+  static void requireIndexed(LedgerState state, long table) {
+    if (isDropped(state, table)) {
+      throw new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped");
+    }
+    state.catalog().objects().lifetimeOf(table).requireKeys();
   }
 
   /** A table's id is the index of the entry that made it, so a later id is not known yet. */

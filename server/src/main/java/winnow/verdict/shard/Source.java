@@ -27,7 +27,7 @@ record Source(Span span, List<Integer> holders) {
     return table == null || segment == null ? null : of(table, segment, slice.firstSeq(), endSeq);
   }
 
-  /** Every extent that may have rows numbered in {@code [firstSeq, endSeq)}. */
+  /** Every extent that may have rows numbered in {@code [firstSeq, endSeq)} for the index. */
   static CompletableFuture<List<Source>> between(
       Volumes volumes, LedgerState state, long firstSeq, long endSeq) {
     List<Source> sources = new ArrayList<>();
@@ -49,7 +49,8 @@ record Source(Span span, List<Integer> holders) {
                               sources.add(
                                   of(table, one, Math.max(firstSeq, one.firstSeq()), endSeq))));
     }
-    return done.thenApply(_ -> sources);
+    return done.thenApply(
+        _ -> sources.stream().filter(one -> !Shards.isUnindexed(state, one.span.table())).toList());
   }
 
   private static Source of(Extent log, long firstSeq, long endSeq) {

@@ -59,7 +59,7 @@ final class SpentCount {
     Map<Long, Closing> closings = new TreeMap<>();
     for (Map.Entry<Long, Long> held : index.keysByTable().entrySet()) {
       Closing closing = state.catalog().objects().lifetimeOf(held.getKey()).spent();
-      if (Shards.isDropped(state, held.getKey())) {
+      if (Shards.isUnindexed(state, held.getKey())) {
         spent += held.getValue();
       } else if (closing.seq() > 0) {
         closings.put(held.getKey(), closing);

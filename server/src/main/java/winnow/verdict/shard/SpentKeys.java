@@ -67,7 +67,7 @@ final class SpentKeys implements KeyTest {
     TableLifetime lifetime = state.catalog().objects().lifetimeOf(id);
     Table found = state.catalog().table(id);
     table = id;
-    dropped = Shards.isDropped(state, id);
+    dropped = Shards.isUnindexed(state, id);
     bound = found == null ? ClosedPeriod.NO_BOUND : lifetime.spent().bound();
     if (found != null && bound != ClosedPeriod.NO_BOUND) {
       List<Integer> key = found.key();

@@ -117,9 +117,7 @@ final class SupersessionReads {
           index.supersessions(wanted, Math.ceilDiv(ask.most(), ask.ranges().size()), found);
       wanted = wanted.between(wanted.fromSeq(), endSeq);
     }
-    if (Shards.isDropped(context.ledger().state(), wanted.table())) {
-      throw new WinnowException(SqlState.UNDEFINED_TABLE, "the table has been dropped");
-    }
+    Shards.requireIndexed(context.ledger().state(), wanted.table());
     return new SupersessionPart(
         found.build(wanted.untilSeq()), SpentKeys.endSeq(context.ledger().state(), wanted.table()));
   }

@@ -1,5 +1,7 @@
 package winnow.cluster.ledger.catalog;
 
+import winnow.base.row.WinnowException;
+import winnow.base.row.SqlState;
 import java.util.List;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
@@ -9,25 +11,43 @@ import winnow.base.row.TableOption;
  *
  * @param backedUp the highest watermark up to which an admin's finished backup has the table
  * @param loadSpans see {@link LoadSpans}
+ * @param keysLost whether the key index has had to go on without the table, for good
  */
 public record TableLifetime(
-    ExpiryBound floor, long backedUp, ClosedPeriod closed, List<LoadSpans.Span> loadSpans) {
+    ExpiryBound floor, long backedUp, ClosedPeriod closed, List<LoadSpans.Span> loadSpans, boolean keysLost) {
   public static final TableLifetime ENDLESS =
-      new TableLifetime(ExpiryBound.NONE, 0, ClosedPeriod.NONE, List.of());
+      new TableLifetime(ExpiryBound.NONE, 0, ClosedPeriod.NONE, List.of(), false);
+
+  /** PostgreSQL's name for it is "index corrupted". */
+  public static final SqlState KEYS_LOST = new SqlState("XX002");
 
   /** Stands for the sequence number of a change until its commit has taken one. */
   public static final long UNNUMBERED = Long.MAX_VALUE;
 
   public TableLifetime with(ExpiryBound changed) {
-    return new TableLifetime(changed, backedUp, closed, loadSpans);
+    return new TableLifetime(changed, backedUp, closed, loadSpans, keysLost);
   }
 
   public TableLifetime with(ClosedPeriod changed) {
-    return new TableLifetime(floor, backedUp, changed, loadSpans);
+    return new TableLifetime(floor, backedUp, changed, loadSpans, keysLost);
   }
 
   public TableLifetime with(LoadSpans changed) {
-    return new TableLifetime(floor, backedUp, closed, changed.spans());
+    return new TableLifetime(floor, backedUp, closed, changed.spans(), keysLost);
+  }
+
+  public TableLifetime withKeysLost() {
+    return new TableLifetime(floor, backedUp, closed, loadSpans, true);
+  }
+
+  /** Refuses whatever needs the table's keys, if they are lost. */
+  public void requireKeys() {
+    if (keysLost) {
+      throw new WinnowException(
+          KEYS_LOST,
+          "some of this table's keys are lost, so it takes no rows and cannot be searched by key",
+          "Copy the rows that can be read to a new table, or restore it from a backup. Then drop it.");
+    }
   }
 
   public LoadSpans loads() {
@@ -47,7 +67,7 @@ public record TableLifetime(
   }
 
   public TableLifetime backedUpTo(long watermark) {
-    return new TableLifetime(floor, Math.max(backedUp, watermark), closed, loadSpans);
+    return new TableLifetime(floor, Math.max(backedUp, watermark), closed, loadSpans, keysLost);
   }
 
   public long highestFloor(Table table) {
@@ -68,6 +88,6 @@ public record TableLifetime(
 
   /** A restored cluster's backups begin anew. */
   public TableLifetime restored() {
-    return new TableLifetime(floor, 0, closed, loadSpans);
+    return new TableLifetime(floor, 0, closed, loadSpans, keysLost);
   }
 }
