@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Disk;
 import winnow.base.host.DiskFile;
 import winnow.base.row.Batch;
@@ -196,27 +197,76 @@ class DiskReserveTest {
     assertThat(t.state().cluster().member(low.id()).lack()).isNull();
   }
 
-  @Test
-  void aLogThatIsLargerThanTheFreeSpaceIsFrozenWithoutFillingTheDisk() {
-    KeyedTable t = new KeyedTable(1, 1, Map.of("store.reserveBytes", "1000000"));
-    SimNode node = t.node(0);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aLogThatIsLargerThanTheFreeSpaceExpiresWithoutFillingTheDisk(int nodes) {
+    KeyedTable t = new KeyedTable(1, nodes, Map.of("store.reserveBytes", "1000000"));
     LongSummaryStatistics free = new LongSummaryStatistics();
-    node.disk()
-        .setFreeBytes(
-            () -> {
-              long bytes = 2_000_000 - bytesIn("drafts/", node, List.of());
-              free.accept(bytes);
-              return bytes;
-            });
-    LongColumn noise = LongColumn.of(new SplittableRandom(1).longs(2 * KEYS).toArray());
-    t.world.await(t.services(node).ingest().write(1, t.table, Batch.of(noise, noise)));
-
+    for (SimNode node : t.world.nodes()) {
+      node.disk()
+          .setFreeBytes(
+              () -> {
+                long bytes = 2_000_000 - bytesIn("drafts/", node, List.of());
+                free.accept(bytes);
+                return bytes;
+              });
+    }
+    Batch noise = noise();
+    long end = t.world.await(t.services(t.node(0)).ingest().write(1, t.table, noise));
+    long log = t.state().extents().unfrozen().firstKey();
     t.world.runFor(60_000);
+    assertThat(t.state().extents().unfrozen()).containsKey(log);
+
+    t.expireBefore(end, 0);
+    t.world.runUntil(() -> !t.state().extents().unfrozen().containsKey(log), 90_000);
 
     assertThat(free.getMin()).as("the least room beside a segment").isBetween(1L, 500_000L);
-    KnownBug.shows(
-        "logs that cannot expire",
-        () -> assertThat(t.state().extents().unfrozen()).as("logs that cannot expire").isEmpty());
+    t.world.runFor(10_000);
+    for (SimNode node : t.world.nodes()) {
+      assertThat(bytesIn("logs/", node, List.of())).isLessThan(KEYS);
+      node.kill();
+      node.disk().names().stream()
+          .filter(name -> name.startsWith("keys/"))
+          .toList()
+          .forEach(node.disk()::lose);
+      node.disk().setFreeBytes(AMPLE_BYTES);
+    }
+    t.world.nodes().forEach(SimNode::start);
+    t.world.runFor(10_000);
+    t.world.await(t.services(t.node(0)).ingest().write(1, t.table, noise));
+    assertThat(t.winners()).as("winners after a rebuild from the stub").containsOnlyKeys(0L);
+  }
+
+  @Test
+  void aLogThatDoesNotFitKeepsNoOtherExpiredRowsOnDisk() {
+    KeyedTable t = new KeyedTable(1, 1, Map.of("store.reserveBytes", "1000000"));
+    SimNode node = t.node(0);
+    long[] values = new SplittableRandom(2).longs(3 * KEYS).toArray();
+    Batch old =
+        Batch.of(LongColumn.of(LongStream.range(0, 3 * KEYS).toArray()), LongColumn.of(values));
+    t.world.await(t.services(node).ingest().write(1, t.table, old));
+    t.world.runFor(180_000);
+    long size = bytesIn("segments/", node, List.of()) + 2_000_000;
+    node.disk()
+        .setFreeBytes(
+            () ->
+                size - bytesIn("segments/", node, List.of()) - bytesIn("drafts/", node, List.of()));
+    long end = t.world.await(t.services(node).ingest().write(1, t.table, noise()));
+    long log = t.state().extents().unfrozen().firstKey();
+    t.world.consensus().commit(new ExtentCommand.Close(log));
+    t.world.runFor(60_000);
+    assertThat(t.state().extents().unfrozen()).containsKey(log);
+
+    t.expireBefore(end - KEYS, -1);
+    t.world.runUntil(() -> !t.state().extents().unfrozen().containsKey(log), 90_000);
+
+    assertThat(t.winners()).hasSize(KEYS + 1);
+  }
+
+  /** 3.2 MB that do not pack, half of them keys. */
+  private static Batch noise() {
+    LongColumn noise = LongColumn.of(new SplittableRandom(1).longs(2 * KEYS).toArray());
+    return Batch.of(noise, noise);
   }
 
   private static KeyedTable withThreeCopiesOn(int nodes) {

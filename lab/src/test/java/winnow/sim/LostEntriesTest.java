@@ -1,11 +1,5 @@
 package winnow.sim;
 
-import winnow.query.read.ReadPlan;
-import winnow.verdict.index.Sought;
-import winnow.base.row.KeyEncoding;
-import winnow.base.row.BytesColumn;
-import winnow.base.row.Table;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,14 +7,17 @@ import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.base.row.Batch;
+import winnow.base.row.BytesColumn;
+import winnow.base.row.KeyEncoding;
 import winnow.base.row.LongColumn;
+import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommand;
 import winnow.cluster.ledger.CatalogCommit;
@@ -28,7 +25,9 @@ import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.query.read.ReadPlan;
 import winnow.rows.ingest.RowWrite;
+import winnow.verdict.index.Sought;
 
 /** The ledger goes back, and the nodes keep the files that followed from what it has lost. */
 class LostEntriesTest {

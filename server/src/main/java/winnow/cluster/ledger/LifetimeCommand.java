@@ -43,9 +43,18 @@ public sealed interface LifetimeCommand extends CatalogCommand {
 
   /**
    * Lets the holders cut the segments below a floor down to stubs. From here on, reads that need
-   * those rows are refused. Every extent with such rows must be frozen.
+   * those rows are refused.
+   *
+   * @param unfrozen whether some of those rows may still be in logs. Their times are then unknown,
+   *     so more reads of the past are refused.
    */
-  record Free(long table, long seq) implements LifetimeCommand {
+  record Free(long table, long seq, boolean unfrozen) implements LifetimeCommand {
+    public static final int UNFROZEN_LEVEL = 4;
+
+    public Free(long table, long seq) {
+      this(table, seq, false);
+    }
+
     /** The extents that have to be frozen first. */
     public List<Extent> awaited(LedgerState state) {
       return state.extents().unfrozen().values().stream()
@@ -63,7 +72,8 @@ public sealed interface LifetimeCommand extends CatalogCommand {
           floor.steps().stream()
               .anyMatch(step -> step.seq() == seq && step.since() <= state.watermark()),
           "live reads have not had that floor");
-      HolderRules.require(awaited(state).isEmpty(), "some expired rows are not frozen yet");
+      HolderRules.require(
+          unfrozen || awaited(state).isEmpty(), "some expired rows are not frozen yet");
       return with(state, table, outcome(state));
     }
 

@@ -40,6 +40,12 @@ public final class Comparison {
   private Comparison() {}
 
   public static boolean agree(Copy log, Segment segment) {
+    return agree(log, segment, IntStream.range(0, log.rows().columnCount()).toArray())
+        && segment.totalsAddUp();
+  }
+
+  /** The same for just some columns, as those that a stub has. */
+  static boolean agree(Copy log, Segment segment, int[] all) {
     Rows source = log.rows() instanceof LogReader reader ? reader.onePass() : log.rows();
     Rows frozenRows = OnePass.over(segment);
     int rows = log.seqs().rows();
@@ -51,9 +57,8 @@ public final class Comparison {
             && Arrays.equals(expected.ends(), found.ends())
             && Arrays.equals(expected.firstSeqs(), found.firstSeqs())
             && Arrays.equals(log.losers().toArray(), segment.losers().toArray());
-    int count = log.rows().columnCount();
-    for (int first = 0; same && first < count; first += COLUMNS_AT_ONCE) {
-      int[] columns = IntStream.range(first, Math.min(count, first + COLUMNS_AT_ONCE)).toArray();
+    for (int first = 0; same && first < all.length; first += COLUMNS_AT_ONCE) {
+      int[] columns = Arrays.copyOfRange(all, first, Math.min(all.length, first + COLUMNS_AT_ONCE));
       for (int from = 0, to; same && from < rows; from = to) {
         int windowEnd = (from / Segment.WINDOW_ROWS + 1) * Segment.WINDOW_ROWS;
         Batch logged = source.readWithin(columns, from, Math.min(rows, windowEnd), READ_BYTES);
@@ -64,7 +69,7 @@ public final class Comparison {
         }
       }
     }
-    return same && segment.summariesHold() && segment.totalsAddUp();
+    return same && segment.summariesHold();
   }
 
   static boolean agree(Column a, Column b) {

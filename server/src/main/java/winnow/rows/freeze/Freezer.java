@@ -23,6 +23,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.overlay.Routes;
 import winnow.rows.store.FileId;
 import winnow.rows.store.HolderPlacement;
@@ -52,6 +53,7 @@ public final class Freezer {
     int failures;
     boolean mine;
     boolean busy;
+    boolean stubOnly;
     @Nullable Built built;
 
     Job(long nowMillis) {
@@ -103,6 +105,11 @@ public final class Freezer {
     Extent extent = state.extents().unfrozen().get(id);
     long floor = extent == null ? 0 : state.catalog().floorOf(extent.table()).seq();
     return extent != null && extent.seqs().rowsBelow(floor) > 0 ? Use.EXPIRY : Use.ROWS;
+  }
+
+  /** Whether only its keys are still needed. */
+  static boolean isFreed(LedgerState state, Extent extent) {
+    return extent.isCovered(state.catalog().floorOf(extent.table()).freed());
   }
 
   private HolderPlacement placementOf(Extent extent) {
@@ -163,7 +170,9 @@ public final class Freezer {
     if (!job.mine) {
       claim(extent, job);
     }
-    if (job.built != null && !store.extentFiles().hasSound(job.built.file(), 0)) {
+    if (job.built != null
+        && (!store.extentFiles().hasSound(job.built.file(), 0)
+            || job.stubOnly != wantsStub(state, extent, job))) {
       job.built = null;
     }
     if (!job.mine) {
@@ -224,12 +233,20 @@ public final class Freezer {
     }
   }
 
+  /** A segment that has failed may be larger than the room here, or on other holders. */
+  private static boolean wantsStub(LedgerState state, Extent extent, Job job) {
+    return job.failures > 0
+        && isFreed(state, extent)
+        && state.releases().level() >= LifetimeCommand.Free.UNFROZEN_LEVEL;
+  }
+
   private void build(LedgerState state, Extent extent, Job job) {
+    job.stubOnly = wantsStub(state, extent, job);
     job.busy = true;
     building++;
     Callbacks.on(
         loop,
-        workshop.build(state, extent),
+        job.stubOnly ? workshop.buildStub(state, extent) : workshop.build(state, extent),
         segment -> {
           building--;
           job.busy = false;

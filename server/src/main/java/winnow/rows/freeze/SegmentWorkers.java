@@ -1,12 +1,15 @@
 package winnow.rows.freeze;
 
+import com.google.common.primitives.Ints;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import winnow.base.host.Chore;
+import winnow.base.host.DiskClaim;
 import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
@@ -17,6 +20,7 @@ import winnow.base.row.Type;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.catalog.TimeSpan;
 import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
 import winnow.rows.segment.SegmentWriter;
@@ -69,11 +73,24 @@ public final class SegmentWorkers {
     return run(() -> write(state, extent));
   }
 
+  /** As {@link #build}, but only the stub, for an extent whose rows are all freed. */
+  CompletableFuture<Built> buildStub(LedgerState state, Extent extent) {
+    return run(
+        () ->
+            new Built(
+                fromLog(
+                    state,
+                    extent,
+                    (log, room) -> store.extentFiles().installStub(log.rows(), extent, room)),
+                TimeSpan.UNKNOWN));
+  }
+
   private FileId write(LedgerState state, Extent extent) {
-    store.health().claim(Freezer.useOf(state, extent.id())).take(0);
-    // Once begun, any segment may go as far as one for expiry, since it frees its log.
-    try (Copy log = store.open(state, extent.table(), extent.id());
-        Draft draft = store.extentFiles().draft(store.health().claim(Use.EXPIRY))) {
+    return fromLog(state, extent, (log, room) -> write(state, extent, log, room));
+  }
+
+  private FileId write(LedgerState state, Extent extent, Copy log, DiskClaim room) {
+    try (Draft draft = store.extentFiles().draft(room)) {
       Table table = state.catalog().table(extent.table());
       List<Type> types =
           table == null ? List.of() : table.asStoredWith(log.rows().columnCount()).types();
@@ -84,6 +101,15 @@ public final class SegmentWorkers {
       FileId file = FileId.segment(extent.table(), extent.id(), checksum);
       store.extentFiles().install(draft, file);
       return file;
+    }
+  }
+
+  private FileId fromLog(
+      LedgerState state, Extent extent, BiFunction<Copy, DiskClaim, FileId> writing) {
+    store.health().claim(Freezer.useOf(state, extent.id())).take(0);
+    try (Copy log = store.open(state, extent.table(), extent.id())) {
+      // Once begun, any segment may go as far as one for expiry, since it frees its log.
+      return writing.apply(log, store.health().claim(Use.EXPIRY));
     } catch (UncheckedIOException failure) {
       store.health().failed(failure);
       throw failure;
@@ -112,7 +138,12 @@ public final class SegmentWorkers {
             if (log.rows() instanceof Segment) {
               return false;
             }
-            if (!Comparison.agree(log, (Segment) segment.rows()) || !built.describes(segment)) {
+            Segment made = (Segment) segment.rows();
+            boolean agree =
+                made.isStub() && Freezer.isFreed(state, extent)
+                    ? Comparison.agree(log, made, Ints.toArray(extent.key()))
+                    : Comparison.agree(log, made);
+            if (!agree || !built.describes(segment)) {
               throw new WinnowException(
                   SqlState.INTERNAL, file.path() + " differs from the log it was built from");
             }

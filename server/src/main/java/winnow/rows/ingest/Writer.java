@@ -1,6 +1,5 @@
 package winnow.rows.ingest;
 
-import winnow.base.row.Table;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
+import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.Ledger;

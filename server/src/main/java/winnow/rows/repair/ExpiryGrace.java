@@ -38,6 +38,9 @@ final class ExpiryGrace {
   /** A node that is paused or cut off may still have readers. It gets this many times the grace. */
   private static final int GRACES_FOR_SILENCE = 3;
 
+  /** How long rows that are due wait for their logs to be frozen. */
+  private static final long FREEZING_MILLIS = 20_000;
+
   /** When a table was first seen to hide rows or keys, and from which watermark on. */
   private record Move(long table, long seenMillis, long since) {}
 
@@ -101,9 +104,15 @@ final class ExpiryGrace {
             List<Extent> awaited =
                 free instanceof LifetimeCommand.Free rows ? rows.awaited(state) : List.of();
             awaited.stream().filter(log -> !log.closed()).forEach(log -> open.add(log.id()));
-            if (awaited.isEmpty() && (!mayHold || hasHeardEnough(move, now - needed))) {
-              (free instanceof LifetimeCommand.Free ? rowsByTable : stubsByTable)
-                  .put(move.table, free);
+            boolean due = awaited.isEmpty() || isFreezingStuck(state, awaited, now - needed);
+            if (due && (!mayHold || hasHeardEnough(move, now - needed))) {
+              if (free instanceof LifetimeCommand.Free rows) {
+                rowsByTable.put(
+                    move.table,
+                    new LifetimeCommand.Free(move.table, rows.seq(), !awaited.isEmpty()));
+              } else {
+                stubsByTable.put(move.table, free);
+              }
               return;
             }
           }
@@ -118,6 +127,13 @@ final class ExpiryGrace {
                     stubsByTable.values().stream())
                 .map(ledger::propose)
                 .toArray(CompletableFuture[]::new));
+  }
+
+  /** The room for those segments may have to come from the very rows that wait for them. */
+  private static boolean isFreezingStuck(LedgerState state, List<Extent> logs, long waitedMillis) {
+    return waitedMillis >= FREEZING_MILLIS
+        && logs.stream().allMatch(Extent::closed)
+        && state.releases().level() >= LifetimeCommand.Free.UNFROZEN_LEVEL;
   }
 
   private boolean hasHeardEnough(Move move, long unreadMillis) {

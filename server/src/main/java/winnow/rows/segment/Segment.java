@@ -157,8 +157,8 @@ public final class Segment implements Rows, AutoCloseable {
                 .toArray());
   }
 
-  /** Writes its stub to an empty file, which the caller checks, syncs and closes. */
-  public void writeStub(List<Integer> key, DiskFile stub) {
+  /** Writes its stub to an empty file or over its own, and gives its size. The caller checks it. */
+  public long writeStub(List<Integer> key, DiskFile stub) {
     List<Chunk> indexes = footer.columns();
     LongStream.Builder bounds = LongStream.builder();
     // A column ends with its index, and the next begins there.
@@ -167,7 +167,7 @@ public final class Segment implements Rows, AutoCloseable {
         .forEach(
             at -> bounds.add(at == 0 ? 0 : indexes.get(at - 1).end()).add(indexes.get(at).end()));
     bounds.add(footer.numbers().checksumPosition(0)).add(in.size());
-    StubFormat.write(in, bounds.build().toArray(), stub);
+    return StubFormat.write(in, bounds.build().toArray(), stub);
   }
 
   /** About what it keeps on the heap, which grows as its columns and totals are used. */
@@ -307,7 +307,7 @@ public final class Segment implements Rows, AutoCloseable {
 
   /** Whether the ranges and filters of its columns, and of its totals, are true of the values. */
   public boolean summariesHold() {
-    return SummaryCheck.holds(columns) && allTotals().stream().allMatch(Totals::summariesHold);
+    return SummaryCheck.holds(columns, at -> in.has(footer.columns().get(at))) && allTotals().stream().allMatch(Totals::summariesHold);
   }
 
   /** The rows that fail a condition, if the summaries show them to be a few; otherwise null. */

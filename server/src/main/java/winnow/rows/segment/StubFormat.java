@@ -30,7 +30,8 @@ final class StubFormat {
     this.bounds = bounds;
   }
 
-  static void write(ChunkReader segment, long[] bounds, DiskFile stub) {
+  /** Returns the stub's size. It may overwrite the segment's own file, which it then begins. */
+  static long write(ChunkReader segment, long[] bounds, DiskFile stub) {
     long written = 0;
     for (int i = 0; i < bounds.length; i += 2) {
       for (long at = bounds[i]; at < bounds[i + 1]; at += COPY_BYTES) {
@@ -46,6 +47,7 @@ final class StubFormat {
     out.putInt(bounds.length / 2).putInt(Checksum.of(end, 0, listBytes));
     out.putInt(VERSION).putLong(MAGIC);
     stub.write(written, end, 0, end.length);
+    return written + end.length;
   }
 
   /** Null if the file is no stub. */

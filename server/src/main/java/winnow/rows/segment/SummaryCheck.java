@@ -1,5 +1,6 @@
 package winnow.rows.segment;
 
+import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
@@ -33,9 +34,14 @@ final class SummaryCheck {
   }
 
   static boolean holds(Columns columns) {
+    return holds(columns, _ -> true);
+  }
+
+  /** For only the columns at some positions. */
+  static boolean holds(Columns columns, IntPredicate checked) {
     Supply supply = Supply.reusing();
     for (int position = 0; position < columns.count(); position++) {
-      if (!new SummaryCheck(columns.get(position), columns.rows(), supply).holds()) {
+      if (checked.test(position) && !new SummaryCheck(columns.get(position), columns.rows(), supply).holds()) {
         return false;
       }
     }

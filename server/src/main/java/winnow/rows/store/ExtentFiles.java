@@ -29,7 +29,10 @@ import winnow.base.host.DiskFile;
 import winnow.base.host.Shortage;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Extent;
+import winnow.rows.segment.Rows;
 import winnow.rows.segment.Segment;
+import winnow.rows.segment.SegmentWriter;
 
 /**
  * The logs and segments on this node's disk, knowing nothing of the ledger. Safe from any thread;
@@ -257,6 +260,27 @@ public final class ExtentFiles {
       throw failure;
     }
     compared.delete(id, null);
+  }
+
+  /**
+   * Durably makes a stub of a finished extent from its keys alone, in little more room than they
+   * take. The segment that it is cut from has zeros for the other values, and stays a draft so that
+   * nothing can read those.
+   */
+  public FileId installStub(Rows source, Extent extent, DiskClaim claim) {
+    try (Draft draft = draft(claim)) {
+      Rows keys = new PaddedRows(source, extent.key()::contains);
+      long checksum =
+          SegmentWriter.write(
+              keys, extent.rows(), List.of(), extent.key(), extent.seqs(), extent.losers(), draft);
+      try (Segment segment = Segment.openUnmapped(draft.reopen())) {
+        draft.truncate(segment.writeStub(extent.key(), draft));
+      }
+      FileId id = FileId.segment(extent.table(), extent.id(), checksum);
+      SharedFile.verifySegment(draft.reopen(), id);
+      install(draft, id);
+      return id;
+    }
   }
 
   /** Those who are reading it can finish. */

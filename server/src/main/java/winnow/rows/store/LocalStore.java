@@ -1,7 +1,7 @@
 package winnow.rows.store;
 
-import java.util.List;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

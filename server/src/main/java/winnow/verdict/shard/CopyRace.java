@@ -1,6 +1,5 @@
 package winnow.verdict.shard;
 
-import winnow.cluster.ledger.catalog.TableLifetime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +18,7 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.cluster.ledger.catalog.TableLifetime;
 import winnow.cluster.overlay.Routes;
 
 /** Asks a range's copies in turn, the next when one fails or is slow, until one answers. */

@@ -1,7 +1,5 @@
 package winnow.verdict.shard;
 
-import winnow.base.row.WinnowException;
-import winnow.base.row.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,6 +14,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Round;

@@ -1,10 +1,10 @@
 package winnow.cluster.ledger.catalog;
 
-import winnow.base.row.WinnowException;
-import winnow.base.row.SqlState;
 import java.util.List;
+import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.TableOption;
+import winnow.base.row.WinnowException;
 
 /**
  * What has left a table, and what may.
@@ -14,7 +14,11 @@ import winnow.base.row.TableOption;
  * @param keysLost whether the key index has had to go on without the table, for good
  */
 public record TableLifetime(
-    ExpiryBound floor, long backedUp, ClosedPeriod closed, List<LoadSpans.Span> loadSpans, boolean keysLost) {
+    ExpiryBound floor,
+    long backedUp,
+    ClosedPeriod closed,
+    List<LoadSpans.Span> loadSpans,
+    boolean keysLost) {
   public static final TableLifetime ENDLESS =
       new TableLifetime(ExpiryBound.NONE, 0, ClosedPeriod.NONE, List.of(), false);
 
