@@ -1,4 +1,4 @@
-# Partly open: freezing for an expiry on full disks
+# Freezing for an expiry on full disks
 
 **Found by** the tester of the disk fixes (a model).
 
@@ -10,16 +10,15 @@
 
 A log now closes at a quarter of its writer's reserve, which is the former 256 MB at the usual reserve of 1 GB. Before, one feed filled three disks of 200 MB with a single log, and `retention` never freed them.
 
-**Still open.** A log whose segment is larger than the free space is still never frozen. The limit does not prevent one in these cases:
+**A log that is still too large,** as one long statement makes it, was never frozen. And since rows were freed only once all their extents were frozen, it kept the table's other expired rows on disk too.
 
-- One statement is larger than the reserve. Logs end only between statements.
-- A holder's reserve is far below its writer's, or `extent.bytes` is set higher.
-- An earlier release wrote the log.
-- Other files have taken the reserve. By reading, these could be the segments of many logs that are frozen at once, since none claims its room beforehand.
+Rows are now freed after their logs have failed to freeze for 20 s. A restore already left freed rows in logs, so reads needed no change. The other segments become stubs, which mostly makes the room.
+A log that is wholly freed, and has failed once, is frozen as a stub: a segment with zeros for all but the keys is drafted, and cut down within its own file. A second file for the stub would have needed the keys' size twice.
+Freezing and freeing in one entry was the plan, but would have left a log that straddles the floor in the way of all others.
 
-A fix is left, and was not tried: a stub that is made straight from a log. A stub is named by its whole segment's checksum, so the segment would be encoded and only the stub's stretches kept.
-The ledger would have to freeze and free the extent in one entry, since today it frees only what is frozen. That would not help a log with some rows that have not expired.
+**Limits.** The stub's keys must fit. The freed rows' times become unknown, so a read from before an expiry is refused even if its dates exclude them. It needs level 4.
 
-**Tests.** `SparesTest.noneWaits…`, `FullDisksTest.aSmallDiskThatOneFeedFilled…`, and `DiskReserveTest.aLogThatIsLarger…`, whose last check is the known bug, with one statement of three reserves.
+**Tests.** `SparesTest.noneWaits…`, `FullDisksTest.aSmallDiskThatOneFeedFilled…`, `DiskReserveTest.aLogThatIsLarger…` and `aLogThatDoesNotFit…`.
+The former used to ask that a segment be made in less room than it takes, with no expiry. It now expires the rows, keeps its check of the least free space, and rebuilds the index from the stub.
 
 **Cost.** Below 1.5 reserves, new logs grow new files, which is slower. Disks of under 8 GB get more and smaller segments, down to 4 MB of rows each.

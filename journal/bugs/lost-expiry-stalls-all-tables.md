@@ -13,8 +13,19 @@ Making a log with empty values was rejected: reads that began before the expiry 
 
 **Cost.** A shorter stub may be on one node only, until the expiry's grace ends and the others may fetch it.
 
-**Still open.** If the lost entries dropped a table or removed its spent keys, no file is left. The rebuild then waits until the table is dropped.
-It cannot pass over those keys: to the nodes, this is the same as losing every copy of live rows, whose duplicates would then win. Serving the other tables needs
-a key index that can refuse a single table, which was not attempted.
+**Where no file is left.** The lost entries may also have dropped a table, or removed its spent keys. The rebuild then waited until the table was dropped, and all tables with it.
+It cannot just pass over those keys: to the nodes, this is the same as losing every copy of live rows, whose duplicates would then win. So the table now leaves the index whole, as a dropped one does.
+A holder answers that the rows are lost only after it has asked all others for them, a copy reports only what all holders said, and the leader acts only on the word of all copies of a range.
+Its entry, `LoseKeys`, is a fence. Rows of the table that were numbered and not judged put it in doubt, which already refuses reads.
 
-**Tests.** `LostEntriesTest.theKeysOfAStubServeUntilItsRowsExpireAgain`, and for what is open `otherTablesAreJudgedAfterADropIsLost`.
+| Also weighed | Why not |
+|---|---|
+| Only while the table has no row waiting | Its feed reconnects in the first second, so that is the rare case. |
+| A mark in each index, and none in the ledger | One row of the table would hold its round again. |
+| Taking the mark back when the files return | Every index would have to be rebuilt, and the rows that passed unjudged could not be judged again. |
+
+**Cost.** The table is then beyond repair in place. Its waiting rows never show, and some may have been acknowledged, which takes 10 to 60 s without a verdict. It needs level 4.
+
+**Still open,** by reading: if the lost rows had no verdicts themselves, their round lacks its count, and stands even after a drop.
+
+**Tests.** `LostEntriesTest.theKeysOfAStubServeUntilItsRowsExpireAgain`, `otherTablesAreJudgedAfterADropIsLost`, `aResendOfALostKey…` and `keysAreNotGivenUpWhileAHolderIsAway`.

@@ -192,6 +192,9 @@ final class Health {
         alarms.add(
             "verdicts of %s are in doubt from row %d".formatted(name(table.id(), shown), seq));
       }
+      if (state.catalog().objects().lifetimeOf(table.id()).keysLost()) {
+        alarms.add("%s has lost keys, and takes no rows".formatted(name(table.id(), shown)));
+      }
       if (new OldTables(state).holdsRetention(table)) {
         alarms.add(OldTables.retentionAlarm(name(table.id(), shown)));
       }

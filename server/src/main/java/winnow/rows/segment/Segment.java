@@ -307,7 +307,8 @@ public final class Segment implements Rows, AutoCloseable {
 
   /** Whether the ranges and filters of its columns, and of its totals, are true of the values. */
   public boolean summariesHold() {
-    return SummaryCheck.holds(columns, at -> in.has(footer.columns().get(at))) && allTotals().stream().allMatch(Totals::summariesHold);
+    return SummaryCheck.holds(columns, at -> in.has(footer.columns().get(at)))
+        && allTotals().stream().allMatch(Totals::summariesHold);
   }
 
   /** The rows that fail a condition, if the summaries show them to be a few; otherwise null. */

@@ -1,7 +1,7 @@
 package winnow.rows.segment;
 
-import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Column;
@@ -41,7 +41,8 @@ final class SummaryCheck {
   static boolean holds(Columns columns, IntPredicate checked) {
     Supply supply = Supply.reusing();
     for (int position = 0; position < columns.count(); position++) {
-      if (checked.test(position) && !new SummaryCheck(columns.get(position), columns.rows(), supply).holds()) {
+      if (checked.test(position)
+          && !new SummaryCheck(columns.get(position), columns.rows(), supply).holds()) {
         return false;
       }
     }

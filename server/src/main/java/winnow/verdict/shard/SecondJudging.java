@@ -58,7 +58,7 @@ record SecondJudging(
 
   private CompletableFuture<Boolean> agreesOn(Round.Slice slice) {
     Source source = Source.of(state, slice);
-    return source == null || Shards.isDropped(state, slice.table())
+    return source == null || Shards.isUnindexed(state, slice.table())
         ? completedFuture(true)
         : agreesFrom(source);
   }

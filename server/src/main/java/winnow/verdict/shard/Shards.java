@@ -404,7 +404,7 @@ final class Shards {
   }
 
   /** A table's id is the index of the entry that made it, so a later id is not known yet. */
-  static boolean isDropped(LedgerState state, long table) {
+  private static boolean isDropped(LedgerState state, long table) {
     return table <= state.index() && state.catalog().table(table) == null;
   }
 
