@@ -127,6 +127,25 @@ By then the standby had merged the run that ended at their watermark, so they go
 
 These three changes were tested only in the simulator. A read of a past day still waits for a step: knowing that the day is unchanged takes the same calls to the splitters.
 
+## Late keepers
+
+On 431 machines [the rush collapsed](bugs/late-keepers-asked-all-holders.md), since a slice that was 5 s late left these steps. The costs below are worked out, not measured: about 90 ns a row for one slice's own scan, and 1.5 µs for a splitter's read of all groups.
+
+| Option | Outcome |
+|---|---|
+| Keepers remember the watermarks for longer, and go on asking for the same intervals | One that has missed a watermark asks for other intervals, and a late one makes a run for each watermark, which no reader wants. Not built. |
+| **A splitter puts its answer together from the intervals that it has** | A late keeper cuts only where its readers wait. Only a piece that ends inside a known interval is read twice. |
+| A splitter reads again what it has forgotten | Slices that lag by different times would each have all groups read, at over ten times the cost of their own scans. Not built. |
+| **It refuses that, and forgets first what has been fetched** | One late slice of 64 is remembered for 64 times as long as all would be. Beyond that, it costs what it did before. |
+| Slices that are ahead wait for the last | A dead one would stop all. Not built. |
+| A keeper goes round the splitters that have failed | In overload each would choose others, so up to six would read a stretch. Not built. |
+| Unread slices take split steps too | Their budget holds each back at other times, so few would find their parts. Those that were read in the last minute do. |
+
+**Making a projection still reads the rows once for each slice.** Stretches do not suit it: 16 billion rows are half a million stretches, each with a call from every slice, and a stretch is too short for groups to meet. Netting has a group for every eight rows in long runs, and nearly one for each row in a stretch.
+A builder that made all slices of an interval could take only a 64th of the rows for the same room on disk, so the keeper would again do most of the merging, which builders are there to spare it. It needs a shuffle in two stages. Not built.
+
+**Marks of full nodes** came in the minute after the restart, mostly on machines whose compilers and rehearsal took a quarter of the core. By the code, they move no slice that is too far behind for readers. Nothing was changed.
+
 ## What is left
 
 On 431 cold machines, a run from before those three changes took the full rate of rows into an empty table. Reports were late for 50 s. In the last quarter R2 took 0.5 s at the median and 2.1 at p99, R5 0.3 and 0.9, and R3 0.9 at the median.

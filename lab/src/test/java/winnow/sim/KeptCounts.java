@@ -116,6 +116,19 @@ final class KeptCounts {
         .sum();
   }
 
+  /** How many sequence numbers all splitters have read the groups of. */
+  double splitNumbers() {
+    return run.world.nodes().stream()
+        .mapToDouble(
+            node -> node.host().meters().counter("winnow.query.groups.split.numbers").count())
+        .sum();
+  }
+
+  /** The second and third keepers of all slices. */
+  List<SimNode> splitters() {
+    return keepers.stream().flatMap(slice -> slice.stream().skip(1)).map(this::node).toList();
+  }
+
   /** Compares each with the rows that are numbered below its watermark. */
   void check(List<Answer> answers) {
     LedgerState last = answers.getLast().state;

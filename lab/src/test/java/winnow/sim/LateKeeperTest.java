@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
 import winnow.base.row.Batch;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.plan.Expr;
@@ -17,6 +16,9 @@ import winnow.query.projection.GroupMessages;
 class LateKeeperTest {
   private static final int HOLDER_GROUPS = 7;
   private static final int PATIENCE_MILLIS = 5000;
+
+  /** For so long a large cluster's keeper waits for a splitter. */
+  private static final int CALL_MILLIS = 20_000;
 
   /** A round has too many rows for a shared step. */
   @Test
@@ -47,8 +49,7 @@ class LateKeeperTest {
     List<KeptCounts.Answer> answers = kept.readFor(500);
     assertThat(warned).isEmpty();
 
-    List<SimNode> splitters =
-        kept.keepers.stream().flatMap(slice -> slice.stream().skip(1)).map(kept::node).toList();
+    List<SimNode> splitters = kept.splitters();
     kept.run.keepOff(splitters);
     splitters.forEach(splitter -> splitter.pause(3900));
     awaitNewRows(kept.run);
@@ -64,9 +65,51 @@ class LateKeeperTest {
 
   @Test
   void keepersThatAreFurtherBehindDoSoToo() {
-    double steps = ownStepsAfterAPauseOf(6000);
-    String bug = "each slice that is over 5 s behind asks all holders by itself";
-    KnownBug.shows(bug, () -> assertThat(steps).as(bug).isZero());
+    assertThat(ownStepsAfterAPauseOf(6000)).isZero();
+  }
+
+  /** The other slices were served long ago, at watermarks that this one's keepers have missed. */
+  @Test
+  void aSliceThatAloneIsFarBehindCostsTheHoldersNothing() {
+    KeptCounts kept = new KeptCounts(500, 4, 65_536);
+    double own = kept.steps("long", "shared");
+    double read = kept.splitNumbers();
+    long from = kept.run.state().watermark();
+    SimHost late = kept.node(kept.keepers.getFirst().getFirst()).host();
+    late.setStalled("keep", true);
+    List<KeptCounts.Answer> answers = kept.readFor(12_000);
+    late.setStalled("keep", false);
+    answers.addAll(kept.readFor(2000));
+    assertThat(kept.steps("long", "shared")).isEqualTo(own);
+    assertThat(kept.splitNumbers() - read)
+        .isLessThan(1.1 * (double) (kept.run.state().watermark() - from));
+    kept.check(answers);
+  }
+
+  /** Their calls time out, as they do when the holders are overloaded. */
+  @Test
+  void slicesWhoseStepsAllFailDoNotTurnToTheHolders() {
+    KeptCounts kept = new KeptCounts(5, 4, 65_536);
+    double own = kept.steps("long", "shared");
+    kept.splitters().forEach(node -> node.host().setStalled("keep-step", true));
+    awaitNewRows(kept.run);
+    kept.readFor(500);
+    double split = kept.steps("split");
+    kept.run.world.runFor(CALL_MILLIS + 5000);
+    assertThat(kept.steps("split")).isGreaterThan(split);
+    kept.splitters().forEach(node -> node.host().setStalled("keep-step", false));
+    kept.check(kept.readFor(2000));
+    assertThat(kept.steps("long", "shared")).isEqualTo(own);
+  }
+
+  /** That is how the other slices find a late one, for which all readers wait. */
+  @Test
+  void slicesWhoseReadersPauseStayWithTheSplitters() {
+    KeptCounts kept = new KeptCounts(5, 4, 65_536);
+    double own = kept.steps("long", "shared");
+    kept.run.world.runFor(10_000);
+    kept.check(kept.readFor(500));
+    assertThat(kept.steps("long", "shared")).isEqualTo(own);
   }
 
   /** How many steps ask the holders themselves, once all first keepers have stood still. */

@@ -44,6 +44,15 @@ class SplitStepsTest {
   }
 
   @Test
+  void slicesAskTheHoldersIfNoSplitterIsLeft() {
+    KeptCounts two = new KeptCounts(500, 2, 65_536);
+    two.run.keepOff(two.splitters());
+    two.splitters().forEach(SimNode::kill);
+    two.run.world.runFor(8000);
+    two.check(two.readFor(2000));
+  }
+
+  @Test
   void aKeeperThatFellFarBehindComesBackToThem() {
     kept.node(kept.keepers.get(1).getFirst()).pause(7000);
     kept.run.world.runFor(15_000);

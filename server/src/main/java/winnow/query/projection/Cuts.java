@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
  */
 final class Cuts {
   private static final long LEAST_LAG_MILLIS = 20;
-  static final long MOST_LAG_MILLIS = 5000;
+  private static final long MOST_LAG_MILLIS = 5000;
   private static final double HALF_LIFE_MILLIS = 2000;
 
   /** More recent watermarks than these are too many to have a run each. */
@@ -46,10 +46,8 @@ final class Cuts {
     return lagMillis * Math.pow(2, (laggedMillis - nowMillis) / HALF_LIFE_MILLIS);
   }
 
-  /** Whether it knows all watermarks from this number on, and they have not come in a rush. */
-  synchronized boolean hasAllFrom(long from) {
-    return passedMillis.size() <= FEW_WATERMARKS
-        && from >= (passedMillis.isEmpty() ? newest : passedMillis.firstKey());
+  synchronized boolean areTooMany() {
+    return passedMillis.size() > FEW_WATERMARKS;
   }
 
   /** All that it knows above one number and below another. */

@@ -351,6 +351,6 @@ final class GroupKeeping {
     slice.mirrors = false;
     return slice.isAdvancing() || slice.isResting() || !slice.isBehind(keeper.ledger().state())
         ? CompletableFuture.completedFuture(false)
-        : steps.stepAlone(slice, !unread.limits(slice)).thenApply(_ -> true);
+        : steps.stepUnasked(slice, !unread.limits(slice)).thenApply(_ -> true);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -25,9 +26,9 @@ import winnow.query.schedule.Priority;
 
 /**
  * Decides what this node computes for its slices, and when. Those that are being read share a
- * {@link SharedStep} as soon as a reader waits, or in a large cluster take a {@link SplitStep}. One
- * that is too far behind for that, or that nobody reads, takes a {@link LongStep} of its own. For
- * the keeper's loop.
+ * {@link SharedStep} as soon as a reader waits, or in a large cluster take a {@link SplitStep},
+ * however late they are. One that is too far behind for a shared step or for any reader, or that
+ * nobody reads, takes a {@link LongStep} of its own. For the keeper's loop.
  */
 final class KeeperSteps {
   /** What is being read also steps unasked after so much, so that a reader finds little missing. */
@@ -122,6 +123,7 @@ final class KeeperSteps {
           || slice.isReading
           || slice.sharedCount == SHARED_AT_ONCE
           || slice.isResting()
+          || (slice.splits.isFailing() && slice.isAdvancing())
           || !slice.isBehind(state)
           || (slice.isAdvancing() && slice.nextStart() == state.watermark())) {
         continue;
@@ -178,9 +180,9 @@ final class KeeperSteps {
   private boolean maySplitStep(KeptSlice slice, LedgerState state) {
     return !routes.isDirect()
         && SplitStep.suits(slice.projection)
-        && !slice.isFarBehind(state.watermark())
+        && slice.isNear(state.watermark())
         && isSound(slice, state)
-        && cuts.hasAllFrom(slice.nextStart());
+        && !cuts.areTooMany();
   }
 
   private boolean maySharedStep(KeptSlice slice, LedgerState state, long wanted) {
@@ -238,7 +240,12 @@ final class KeeperSteps {
       Plan.Aggregate plan = plans.get(at);
       long start = slice.nextStart();
       slice.isReading = true;
-      takePart(slice, read, to, execution -> step.runsOf(slice, plan, start, execution));
+      takePart(
+          slice,
+          read,
+          to,
+          execution -> step.runsOf(slice, plan, start, execution),
+          failure -> noteShared(slice, failure));
     }
     var _ =
         read.whenCompleteAsync(
@@ -267,23 +274,45 @@ final class KeeperSteps {
     SplitStep step = new SplitStep(keeper, slice, state, ends);
     splitSteps.increment();
     CompletableFuture<?> read =
-        CompletableFuture.completedFuture(step)
-            .thenCompose(SplitStep::read)
-            .exceptionally(
-                failure -> {
-                  // Even if they are out of reach, the holders may not be.
-                  throw new WinnowException(SqlState.WRONG_STATE, "no standby gives the groups");
-                });
-    takePart(slice, read, to, step::runs);
+        CompletableFuture.completedFuture(step).thenCompose(SplitStep::read);
+    takePart(slice, read, to, step::runs, failure -> noteSplit(slice, step, failure));
     var _ = slice.sharedSteps.whenComplete((_, _) -> step.close());
   }
 
-  /** Adds the runs that follow from a read, once those of the slice's earlier steps are there. */
+  /** A slice that fails is left to a long step, which tells why. */
+  private void noteShared(KeptSlice slice, @Nullable Throwable failure) {
+    if (failure != null && WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)) {
+      slice.noteFailure(failure);
+    } else if (failure != null) {
+      slice.apartUntilMillis = keeper.nowMillis() + APART_MILLIS;
+    }
+  }
+
+  /** The same, but only once the splitters have failed for as long as readers wait. */
+  private void noteSplit(KeptSlice slice, SplitStep step, @Nullable Throwable failure) {
+    if (failure == null) {
+      slice.splits.noteSuccess();
+    } else if (!slice.splits.noteFailure(
+        WinnowException.of(failure).state(),
+        step.stretches(),
+        keeper.nowMillis(),
+        keeper.host().patience().forSize(KeptSlice.LONGEST_WAIT_MILLIS))) {
+      slice.apartUntilMillis = keeper.nowMillis() + APART_MILLIS;
+    }
+  }
+
+  /**
+   * Adds the runs that follow from a read, once those of the slice's earlier steps are there.
+   *
+   * @param ended is given the failure or null, unless an earlier step has failed
+   */
   private void takePart(
       KeptSlice slice,
       CompletableFuture<?> read,
       long to,
-      Function<Execution, List<GroupRun>> runs) {
+      Function<Execution, List<GroupRun>> runs,
+      Consumer<@Nullable Throwable> ended) {
+    long from = slice.nextStart();
     CompletableFuture<List<GroupRun>> made =
         read.thenCompose(
             _ ->
@@ -297,23 +326,37 @@ final class KeeperSteps {
             .sharedSteps
             .handle((_, _) -> true)
             .thenCompose(_ -> made)
-            .whenCompleteAsync((added, failure) -> add(slice, added, failure), keeper.loop());
+            .whenCompleteAsync(
+                (added, failure) -> {
+                  if (from == slice.stack.end()) {
+                    ended.accept(failure);
+                  }
+                  add(slice, failure == null ? added : List.of());
+                },
+                keeper.loop());
     var _ = slice.sharedSteps.whenComplete((_, _) -> advance(false));
   }
 
-  /** A slice that fails is left to a long step, which tells why. */
-  private void add(KeptSlice slice, List<GroupRun> runs, @Nullable Throwable failure) {
+  private void add(KeptSlice slice, List<GroupRun> runs) {
     slice.sharedCount--;
-    if (failure == null && runs.getFirst().span().from() == slice.stack.end()) {
+    if (!runs.isEmpty() && runs.getFirst().span().from() == slice.stack.end()) {
       runs.forEach(run -> slice.stack.add(run, keeper.nowMillis()));
-    } else if (failure == null) {
-      runs.forEach(keeper.folder()::delete);
-    } else if (WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)) {
-      slice.noteFailure(failure);
     } else {
-      slice.apartUntilMillis = keeper.nowMillis() + APART_MILLIS;
+      runs.forEach(keeper.folder()::delete);
     }
     settle(slice);
+  }
+
+  /**
+   * As {@link #stepAlone}, for a slice that no reader waits for. If it was lately read, its readers
+   * may only be waiting for another slice, so it stays with the splitters.
+   */
+  CompletableFuture<?> stepUnasked(KeptSlice slice, boolean maySpread) {
+    if (!slice.isWanted() || !maySplitStep(slice, state())) {
+      return stepAlone(slice, maySpread);
+    }
+    stepBySplitters(slice, state());
+    return slice.sharedSteps.handle((_, _) -> true);
   }
 
   /**
@@ -321,7 +364,7 @@ final class KeeperSteps {
    *
    * @param maySpread whether other nodes may be given its work
    */
-  CompletableFuture<?> stepAlone(KeptSlice slice, boolean maySpread) {
+  private CompletableFuture<?> stepAlone(KeptSlice slice, boolean maySpread) {
     slice.stepsAlone = true;
     longSteps.increment();
     boolean isRead = slice.isLive() && slice.startsRight(state(), state().watermark());

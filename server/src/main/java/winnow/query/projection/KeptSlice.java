@@ -1,7 +1,6 @@
 package winnow.query.projection;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -130,11 +129,7 @@ final class KeptSlice {
   /** Until then it takes no part in shared steps, since one has failed on it. */
   long apartUntilMillis = NEVER;
 
-  /** How long the answers of its split steps have lately taken. */
-  long splitMillis;
-
-  /** By node, until when those steps go round it. */
-  final Map<Integer, Long> outrunUntilMillis = new HashMap<>();
+  final SplitProgress splits = new SplitProgress();
 
   /** Until then no other node is asked to make its runs. */
   long aloneUntilMillis = NEVER;
@@ -381,7 +376,7 @@ final class KeptSlice {
   }
 
   boolean isResting() {
-    return steps.isResting(keeper.nowMillis());
+    return steps.isResting(keeper.nowMillis()) || splits.isResting(keeper.nowMillis());
   }
 
   void noteMergeFailure(Throwable failure) {

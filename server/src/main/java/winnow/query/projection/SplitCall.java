@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Network;
 import winnow.base.host.Patience;
-import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.LedgerState;
@@ -90,7 +89,8 @@ final class SplitCall {
   }
 
   private boolean isOutrun(Standby standby) {
-    return keeper.nowMillis() < slice.outrunUntilMillis.getOrDefault(standby.node, Long.MIN_VALUE);
+    return keeper.nowMillis()
+        < slice.splits.outrunUntilMillis.getOrDefault(standby.node, Long.MIN_VALUE);
   }
 
   private boolean isFull(Standby standby) {
@@ -99,8 +99,9 @@ final class SplitCall {
 
   /** Completes on the loop. */
   CompletableFuture<GroupMessages.Gained> start() {
-    if (unasked.isEmpty()) {
-      throw new WinnowException(SqlState.UNAVAILABLE, "these groups have no standby");
+    Cluster cluster = keeper.ledger().state().cluster();
+    if (unasked.stream().noneMatch(standby -> cluster.isUp(standby.node))) {
+      throw new WinnowException(GroupMessages.NOT_KEPT, "these groups have no standby");
     }
     askNext();
     keeper.loop().after(LEAST_LATE_MILLIS, this::look);
@@ -127,23 +128,31 @@ final class SplitCall {
     if (result.isDone()) {
       return;
     } else if (failure == null) {
-      slice.splitMillis += (keeper.nowMillis() - sentMillis - slice.splitMillis) / RECENT_ANSWERS;
+      slice.splits.answerMillis +=
+          (keeper.nowMillis() - sentMillis - slice.splits.answerMillis) / RECENT_ANSWERS;
       patience().retries().succeeded();
       earlier.forEach(
-          late -> slice.outrunUntilMillis.put(late.node, keeper.nowMillis() + OUTRUN_MILLIS));
+          late ->
+              slice.splits.outrunUntilMillis.put(late.node, keeper.nowMillis() + OUTRUN_MILLIS));
       result.complete(gained);
-    } else if (KeptSlice.isOfARow(failure) || (pending.isEmpty() && unasked.isEmpty())) {
+    } else if (KeptSlice.isOfARow(failure)
+        || (pending.isEmpty() && (unasked.isEmpty() || isForgotten(failure)))) {
       result.completeExceptionally(failure);
     } else if (pending.isEmpty()) {
       askNext();
     }
   }
 
+  /** The next splitter would have to read the groups of all slices for this one. */
+  private static boolean isForgotten(Throwable failure) {
+    return WinnowException.of(failure).state().equals(GroupMessages.NOT_KEPT);
+  }
+
   private void look() {
     if (result.isDone() || unasked.isEmpty()) {
       return;
     }
-    long lateMillis = Math.max(LEAST_LATE_MILLIS, LATE * slice.splitMillis);
+    long lateMillis = Math.max(LEAST_LATE_MILLIS, LATE * slice.splits.answerMillis);
     if (pending.stream().allMatch(standby -> delayRank(standby) > 0)
         || (keeper.nowMillis() - askedMillis >= lateMillis && patience().retries().spend(1))) {
       askNext();

@@ -23,13 +23,12 @@ import winnow.query.read.ReadPlan;
  * The step of one of several slices in a large cluster, where it would cost too much if each asked
  * every holder. The numbers are divided into <em>stretches</em> of one length, which are dealt
  * round the projection's standbys. Those are its {@link Splitter splitters}. All slices ask for the
- * same intervals, namely the stretches cut at every watermark, so holders read each row once.
+ * same intervals, namely the stretches cut at the recent watermarks, so holders read each row once,
+ * however late a slice is.
  */
 final class SplitStep implements AutoCloseable {
   /** A splitter reads and sorts a stretch in the time of a few round trips. */
   private static final int STRETCHES_PER_RUN = 128;
-
-  private static final int MOST_STRETCHES = 128;
 
   /** The answers of one step take this part of the queries' memory at most. */
   private static final int PART_OF_POOL = 4;
@@ -51,7 +50,7 @@ final class SplitStep implements AutoCloseable {
   private long heldBytes;
 
   /**
-   * @param cuts ascending, from the start of the step to its end, with all watermarks in between
+   * @param cuts ascending, from the start of the step to its end
    */
   SplitStep(Keeper keeper, KeptSlice slice, LedgerState state, long[] cuts) {
     this.keeper = keeper;
@@ -73,11 +72,17 @@ final class SplitStep implements AutoCloseable {
   static long furthestEnd(Keeper keeper, KeptSlice slice) {
     long length = stretchLength(keeper);
     long stretches = LongStep.numbersHeld(keeper) * slice.slices / 2 / length;
-    return (slice.nextStart() / length + Math.clamp(stretches, 1, MOST_STRETCHES)) * length;
+    return (slice.nextStart() / length + Math.clamp(stretches, 1, slice.splits.mostStretches()))
+        * length;
   }
 
   private static long stretchLength(Keeper keeper) {
     return Math.max(1, keeper.runRows() / STRETCHES_PER_RUN);
+  }
+
+  int stretches() {
+    long length = stretchLength(keeper);
+    return (int) ((cuts[cuts.length - 1] - 1) / length - cuts[0] / length + 1);
   }
 
   /** All tables share the numbers, so it asks nobody if its own has no new rows. For the loop. */
@@ -97,11 +102,10 @@ final class SplitStep implements AutoCloseable {
   private CompletableFuture<Void> askAll() {
     long length = stretchLength(keeper);
     long first = cuts[0] / length;
-    long last = (cuts[cuts.length - 1] - 1) / length;
-    long roomBytes = keeper.workspace().memoryBytes() / PART_OF_POOL / (last - first + 1);
+    long roomBytes = keeper.workspace().memoryBytes() / PART_OF_POOL / stretches();
     List<SplitCall.Standby> standbys = SplitCall.standbysOf(slice, state);
     List<CompletableFuture<?>> answers = new ArrayList<>();
-    for (long stretch = first; stretch <= last; stretch++) {
+    for (long stretch = first; stretch < first + stretches(); stretch++) {
       long[] its = cutsWithin(stretch * length, (stretch + 1) * length);
       answers.add(
           new SplitCall(

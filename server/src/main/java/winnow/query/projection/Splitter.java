@@ -1,10 +1,8 @@
 package winnow.query.projection;
 
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import winnow.base.row.Batch;
@@ -14,7 +12,6 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.LedgerState;
 import winnow.query.exec.Execution;
 import winnow.query.exec.memory.Reservation;
-import winnow.query.exec.memory.Scratch;
 import winnow.query.exec.vector.Streams;
 import winnow.query.exec.vector.VectorAppender;
 import winnow.query.exec.vector.Vectors;
@@ -25,44 +22,28 @@ import winnow.query.schedule.Priority;
 
 /**
  * A standby's part in the {@link SplitStep split steps} of a projection. It reads the groups of a
- * short interval once for all slices, and remembers them for the keepers that are yet to ask. They
- * follow from the interval alone, so forgetting them costs only time. For the keeper's loop.
+ * short interval once for all slices, and {@link SplitMemory remembers} them. They follow from the
+ * interval alone, so forgetting them costs only time. For the keeper's loop.
  */
 final class Splitter {
-  /** A keeper asks only for the intervals that its {@link Cuts} still know. */
-  private static final long KEPT_MILLIS = Cuts.MOST_LAG_MILLIS + 1000;
-
   /** All that it remembers takes this part of the queries' memory at most, and so does one read. */
   private static final int PART_OF_POOL = 8;
 
-  private record Interval(String name, long from, long to) {}
-
-  /** What an interval added to each slice. */
-  private static final class Gains {
-    final Scratch scratch;
-    final Reservation memory;
-    final CompletableFuture<List<Batch>> bySlice = new CompletableFuture<>();
-
-    /** 0 until it is made. */
-    long bytes;
-
-    Gains(Scratch scratch) {
-      this.scratch = scratch;
-      memory = scratch.reserve();
-    }
-  }
+  /** Keepers that are all late ask for many stretches at once. */
+  private static final int READS_AT_ONCE = 8;
 
   private final Keeper keeper;
   private final long mostBytes;
-
-  /** From the oldest on. */
-  private final Map<Interval, Gains> known = new LinkedHashMap<>();
-
-  private long knownBytes;
+  private final SplitMemory memory;
+  private final Places reads;
+  private final Counter numbersRead;
 
   Splitter(Keeper keeper) {
     this.keeper = keeper;
     mostBytes = keeper.workspace().memoryBytes() / PART_OF_POOL;
+    memory = new SplitMemory(keeper.host(), keeper.loop(), keeper.workspace(), mostBytes);
+    reads = new Places(READS_AT_ONCE, _ -> keeper.loop());
+    numbersRead = keeper.host().meters().counter("winnow.query.groups.split.numbers");
   }
 
   /**
@@ -75,15 +56,14 @@ final class Splitter {
       throw new WinnowException(SqlState.UNAVAILABLE, "those rows are of another history");
     }
     long[] cuts = asked.cuts();
-    List<CompletableFuture<List<Batch>>> all =
+    List<CompletableFuture<Batch>> all =
         IntStream.range(1, cuts.length)
-            .mapToObj(at -> gainsOf(own, new Interval(own.name, cuts[at - 1], cuts[at])))
+            .mapToObj(at -> partOf(own, asked.slice(), cuts[at - 1], cuts[at]))
             .toList();
     return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new))
         .thenApply(
             _ -> {
-              List<Batch> groups =
-                  all.stream().map(each -> each.join().get(asked.slice())).toList();
+              List<Batch> groups = all.stream().map(CompletableFuture::join).toList();
               if (bytesOf(groups) > asked.roomBytes()) {
                 throw new WinnowException(SqlState.OUT_OF_MEMORY, "those groups are too wide");
               }
@@ -91,35 +71,26 @@ final class Splitter {
             });
   }
 
-  /** A failure is remembered too, or the keeper of each slice would have it repeated. */
-  private CompletableFuture<List<Batch>> gainsOf(KeptSlice own, Interval interval) {
-    Gains earlier = known.get(interval);
-    if (earlier != null) {
-      return earlier.bySlice;
-    }
-    Gains gains = new Gains(keeper.workspace().scratch());
-    known.put(interval, gains);
-    var _ =
-        make(own, interval, gains.memory)
-            .whenCompleteAsync(
-                (bySlice, failure) -> {
-                  keeper.loop().after(KEPT_MILLIS, () -> forget(interval, gains));
-                  if (failure == null) {
-                    gains.bySlice.complete(bySlice);
-                    remember(gains, bytesOf(bySlice));
-                  } else {
-                    gains.memory.close();
-                    // The message could show a row.
-                    SqlState state = WinnowException.of(failure).state();
-                    gains.bySlice.completeExceptionally(
-                        new WinnowException(state, "the groups failed with " + state.code()));
-                  }
-                },
-                keeper.loop());
-    return gains.bySlice;
+  private CompletableFuture<Batch> partOf(KeptSlice own, int slice, long from, long to) {
+    List<CompletableFuture<Batch>> pieces =
+        memory.partsOf(
+            own,
+            slice,
+            own.slices,
+            from,
+            to,
+            (interval, room) ->
+                reads.run(own.layout, own.dropped, () -> make(own, interval, room)));
+    return CompletableFuture.allOf(pieces.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ ->
+                VectorAppender.concat(
+                    pieces.stream().map(CompletableFuture::join).toList(), own.layout.types()));
   }
 
-  private CompletableFuture<List<Batch>> make(KeptSlice own, Interval interval, Reservation room) {
+  private CompletableFuture<List<Batch>> make(
+      KeptSlice own, SplitMemory.Interval interval, Reservation room) {
+    numbersRead.increment((double) (interval.to() - interval.from()));
     LedgerState state = keeper.ledger().state();
     Bindings bindings = own.bindings(Priority.HIGH);
     KeeperWork.Job job = new KeeperWork.Job(KeeperWork.Sort.STEP, bindings, this, own.dropped);
@@ -130,7 +101,11 @@ final class Splitter {
         .thenCompose(
             states ->
                 ReadPlan.of(
-                        keeper.reads().volumes(), state, interval.from, interval.to, states.scan())
+                        keeper.reads().volumes(),
+                        state,
+                        interval.from(),
+                        interval.to(),
+                        states.scan())
                     .thenApply(rows -> keeper.reads().open(rows, states)))
         .thenCompose(
             read ->
@@ -179,28 +154,5 @@ final class Splitter {
 
   private static long bytesOf(List<Batch> rows) {
     return rows.stream().mapToLong(Vectors::heapBytes).sum();
-  }
-
-  private void remember(Gains gains, long bytes) {
-    gains.bytes = bytes;
-    knownBytes += bytes;
-    for (Iterator<Gains> oldest = known.values().iterator(); knownBytes > mostBytes; ) {
-      Gains next = oldest.next();
-      if (next.bytes > 0) {
-        oldest.remove();
-        free(next);
-      }
-    }
-  }
-
-  private void forget(Interval interval, Gains gains) {
-    if (known.remove(interval, gains)) {
-      free(gains);
-    }
-  }
-
-  private void free(Gains gains) {
-    knownBytes -= gains.bytes;
-    gains.scratch.close();
   }
 }
