@@ -8,8 +8,7 @@ seconds, for good. The cluster served with one voter, and never settled.
 **Cause.** Ratis starts a reign with a sender for each voter of the joint configuration, and keeps that of the one who leaves. Adding that voter again throws halfway, and leaves a pending
 change that makes every later one throw.
 
-**Fix.** The leader steps down after such a failure, and the next reign starts clean. The warning now names the cause.
+**Fix.** Before each change, the leader has Ratis restart the senders of voters that have left, which drops them. At first it only stepped down after the failure (`Found duplicated element`), which cost an election.
+It still does so if Ratis fails halfway for another cause. A sender does not drop itself, since it could race with the change that adds its voter again.
 
-**Test.** `VoterChangeTest.aVoterThatWasStoppedWhileItBecameTheOnlyOneCanAddOthersAgain`.
-
-**Cost.** One election.
+**Test.** `VoterChangeTest.aVoterThatWasStoppedWhileItBecameTheOnlyOneCanAddOthersAgain`, which also checks the term.

@@ -56,6 +56,7 @@ public final class LinkRpc implements RaftServerRpc, ServerFactory {
   private final Map<Integer, Long> answeredAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Long> reachedAtMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Map<Integer, Incarnation>> told = new ConcurrentHashMap<>();
+  private final Map<Integer, RaftAppender> appenders = new ConcurrentHashMap<>();
   private volatile boolean displaced;
   private volatile boolean moreComing;
   private volatile long expeditedUntilMillis = Long.MIN_VALUE;
@@ -253,7 +254,14 @@ public final class LinkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-    return new RaftAppender(server, leader, follower, this, machine);
+    RaftAppender appender = new RaftAppender(server, leader, follower, this, machine);
+    appenders.put(Peers.member(follower.getId()), appender);
+    return appender;
+  }
+
+  /** Call it before a change of voters, and never during one. */
+  void dropAppendersOfFormerVoters() {
+    appenders.values().forEach(RaftAppender::dropIfLeft);
   }
 
   @Override

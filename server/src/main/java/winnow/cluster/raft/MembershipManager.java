@@ -285,8 +285,7 @@ public final class MembershipManager {
     }
     Throwable cause = Throwables.getRootCause(failure);
     LOG.warn("Could not change the voters to {}: {}", tried, cause.toString());
-    // Elected while a voter left, Ratis keeps sending to that one. Adding it again then fails
-    // halfway, and so does every later change of this leadership.
+    // Ratis has failed halfway, and so would every later change of this leadership.
     if (cause instanceof IllegalStateException && isInOffice()) {
       resign(host, server);
       return;

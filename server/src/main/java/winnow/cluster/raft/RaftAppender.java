@@ -206,6 +206,13 @@ public final class RaftAppender extends LogAppenderBase {
     return !isNewcomer() && getServer().getRaftConf().getPeer(getFollowerId()) == null;
   }
 
+  /** Ratis could not add that voter again beside it. It restarts no appender for one that left. */
+  void dropIfLeft() {
+    if (isRunning() && hasLeft()) {
+      getLeaderState().restart(this);
+    }
+  }
+
   private boolean isNewcomer() {
     return getLeaderState().isFollowerBootstrapping(getFollower());
   }

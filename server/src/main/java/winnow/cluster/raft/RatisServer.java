@@ -440,6 +440,7 @@ public final class RatisServer {
           if (!settled || division.getRaftConf().getLogEntryIndex() != from.getLogEntryIndex()) {
             throw new IOException("the voters are changing already");
           }
+          rpc.dropAppendersOfFormerVoters();
           return server.setConfigurationAsync(request);
         };
     // The record may be on another disk. If that hangs, the loop must go on taking entries.

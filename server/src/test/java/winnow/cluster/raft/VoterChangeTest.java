@@ -403,9 +403,13 @@ class VoterChangeTest {
       cluster.heal();
       cluster.nodes.forEach(TestNode::start);
       awaitState(leader, state -> state.cluster().voters().size() == 1);
+      RatisServer server = cluster.leader().ledger().server();
+      long term = server.term();
 
       retry(() -> leader.ledger().propose(new MemberCommand.SetTolerance(1)));
 
+      await("a second voter", () -> server.voters().all().size() > 1 || server.term() > term);
+      assertThat(server.term()).as("the term, which needed no election").isEqualTo(term);
       awaitState(leader, state -> state.cluster().voters().size() == 3);
       assertThat(write(leader, 1)).isPositive();
     }
