@@ -7,6 +7,7 @@ import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
 import static winnow.lab.kafka.KafkaTest.await;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -75,6 +76,42 @@ class OffsetAccountingTest {
     cluster.close();
     broker.close();
     toController.close();
+  }
+
+  @Test
+  void aClusterThatWasPutBackReadsAgainWhatItLacks(@TempDir Path dir) throws Exception {
+    broker.createTopic("back", 1);
+    String ids = "SELECT id FROM back ORDER BY id";
+    try (ProcessCluster node = ProcessCluster.start(dir.resolve("cluster"), 1)) {
+      Path live = node.folder(0);
+      String group;
+      try (Connection own = node.connect(0)) {
+        execute(own, "CREATE TABLE back (id int PRIMARY KEY)");
+        execute(
+            own,
+            "CREATE SUBSCRIPTION back CONNECTION '%s' TOPIC 'back' INTO back"
+                .formatted(broker.plain));
+        group = rows(own, "SELECT consumer_group FROM sys.subscriptions").getFirst();
+      }
+      send("back", NOW, 0);
+      await(() -> broker.committed(group), 1L);
+      node.killAll();
+      ProcessCluster.run(List.of("cp", "-a", live.toString(), dir + "/image"), Map.of());
+      node.start(0);
+      send("back", NOW, 1);
+      await(() -> broker.committed(group), 2L);
+      node.killAll();
+      Files.move(live, dir.resolve("lost"));
+      Files.move(dir.resolve("image"), live);
+      send("back", NOW, 2);
+
+      node.start(0);
+
+      try (Connection own = node.connect(0)) {
+        await(() -> rows(own, ids).contains("2"), true);
+        assertThat(rows(own, ids)).containsExactly("0", "1", "2");
+      }
+    }
   }
 
   @Test

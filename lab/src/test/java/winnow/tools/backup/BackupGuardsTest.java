@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import winnow.cluster.ledger.LedgerState;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
 import winnow.node.EmbeddedNode;
@@ -68,6 +69,22 @@ class BackupGuardsTest {
     insert("t", 3, 1);
     run("backup", backup);
     assertExpiryWaits("t");
+  }
+
+  @Test
+  void aFolderThatTakesOverVouchesOnlyForItsOwnRows() throws Exception {
+    create("WITH (expire_after_backup = on)");
+    long began = number(db, "SELECT watermark()");
+    insert("t", 1, 1);
+    run("backup", backup);
+    LedgerState state = node.ledger().state();
+    String tables = Long.toString(state.catalog().tables().get("t").id());
+
+    // The last step of a run that began before the other folder's, and ends after it.
+    rows(db, BackupCalls.of("backup_finish", state.cluster().id(), began, tables, "other", 1));
+
+    assertExpiryWaits("t");
+    execute(db, "ALTER TABLE t EXPIRE BEFORE " + began);
   }
 
   @Test

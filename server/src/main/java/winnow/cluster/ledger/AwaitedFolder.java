@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.catalog.Catalog;
 
 /**
@@ -35,11 +36,19 @@ public final class AwaitedFolder {
   public static CompletableFuture<String> note(
       Ledger ledger, Command backup, String folder, boolean takeOver) {
     String awaited = in(ledger.state().catalog());
-    if (awaited == null || takeOver) {
-      return proposeIf(ledger, awaited, await(folder))
-          .thenCompose(_ -> proposeIf(ledger, folder, backup));
+    if (folder.equals(awaited)) {
+      return proposeIf(ledger, awaited, backup);
     }
-    return awaited.equals(folder) ? proposeIf(ledger, awaited, backup) : completedFuture(awaited);
+    if (awaited != null && !takeOver) {
+      return completedFuture(awaited);
+    }
+    return proposeIf(ledger, awaited, awaited == null ? await(folder) : takingOver(folder))
+        .thenCompose(_ -> proposeIf(ledger, folder, backup));
+  }
+
+  private static Command takingOver(String folder) {
+    ClusterLevel.require(Storage.LEVEL, "winnow backup --take-over");
+    return new StorageCommand.TakeOver(folder);
   }
 
   static Command await(String folder) {

@@ -135,6 +135,17 @@ public sealed interface StorageCommand extends Command {
     }
   }
 
+  /**
+   * Has a folder take over as the {@link AwaitedFolder}, from the bucket or from another. It may
+   * lack what that had.
+   */
+  record TakeOver(String folder) implements StorageCommand {
+    @Override
+    public LedgerState apply(LedgerState state) {
+      return LifetimeCommand.withoutBackups(AwaitedFolder.await(folder).apply(state));
+    }
+  }
+
   /** The state in which no checkpoint so far lets rows expire. */
   private static LedgerState distrusting(LedgerState state) {
     LedgerState marked = state.with(BucketLosses.distrustedAt(state.catalog(), state.index()));

@@ -13,17 +13,15 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.cluster.ledger.Ledger;
 import winnow.door.definition.Subscription;
 
 /**
  * This node's place in a consumer group: its partitions, and how far each has been stored. Kafka's
- * consumer fetches nothing. Each commit names the topic's id, since Kafka takes one that was meant
- * for a deleted topic of the same name. A commit that does not name it is not ours, and says
- * nothing of what is stored.
+ * consumer fetches nothing.
  */
 final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
@@ -62,6 +60,7 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   private final Subscription subscription;
   private final KafkaTopic topic;
   private final TopicStart start;
+  private final CommitLabels labels;
   private final Map<Integer, Position> stored = new TreeMap<>();
 
   /** What was stored after leaving, when Kafka takes no commit. Else a slow node never gets on. */
@@ -70,10 +69,11 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
   private boolean subscribed = true;
   private boolean joined;
 
-  GroupOffsets(Subscription subscription, KafkaTopic topic, TopicStart start) {
+  GroupOffsets(Subscription subscription, KafkaTopic topic, TopicStart start, Ledger ledger) {
     this.subscription = subscription;
     this.topic = topic;
     this.start = start;
+    labels = new CommitLabels(topic.id(), ledger);
     consumer =
         new KafkaConsumer<>(
             ClientSettings.ofConsumer(
@@ -110,7 +110,7 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     }
   }
 
-  /** Notes that all before these positions is acknowledged. */
+  /** Notes that all before these positions is acknowledged, and below this node's watermark. */
   synchronized void advance(Map<Integer, Position> positions) {
     if (!subscribed) {
       storedOutside.putAll(positions);
@@ -128,7 +128,7 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
           if (at.known) {
             commits.put(
                 new TopicPartition(topic.name(), partition),
-                new OffsetAndMetadata(at.offset, at.epoch, label(at.offset, at.early)));
+                new OffsetAndMetadata(at.offset, at.epoch, labels.of(at.offset, at.early)));
           }
         });
     return commits;
@@ -159,12 +159,8 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     if (showsGapBeforeStart(partition, commit)) {
       return Position.of(commit.offset(), -1);
     }
-    boolean early = commit.metadata().equals(label(commit.offset(), true));
-    // Level 1 and earlier releases wrote the short labels.
-    List<String> ours =
-        List.of(label(commit.offset(), early), topic.id().toString(), Uuid.ZERO_UUID.toString());
-    return ours.contains(commit.metadata())
-        ? new Position(commit.offset(), commit.leaderEpoch(), true, early)
+    return labels.isOurs(commit)
+        ? new Position(commit.offset(), commit.leaderEpoch(), true, labels.isEarly(commit))
         : start(partition);
   }
 
@@ -177,11 +173,6 @@ final class GroupOffsets implements ConsumerRebalanceListener, AutoCloseable {
     return commit.metadata().isEmpty()
         && !TopicStart.isIn(subscription)
         && commit.offset() < start(partition).offset();
-  }
-
-  /** It repeats the offset, in case a tool moves a commit and keeps its label. */
-  private String label(long offset, boolean early) {
-    return topic.id() + " at " + offset + (early ? " before start_time" : "");
   }
 
   @Override

@@ -193,7 +193,7 @@ final class Subscriber {
             sessions.ledger().propose(InformedBrokers.now(link, topic).store(subscription)));
       }
       budget.close();
-      try (GroupOffsets group = new GroupOffsets(withPassword, topic, start)) {
+      try (GroupOffsets group = new GroupOffsets(withPassword, topic, start, sessions.ledger())) {
         long startMillis = Objects.requireNonNullElse(subscription.startPoint().timeMillis(), 0L);
         TopicReader reader =
             new TopicReader(
@@ -280,6 +280,10 @@ final class Subscriber {
     }
     Delivery delivery = new Delivery(subscription, session, rows, budget.deliveryBytes());
     session.run(() -> delivery.store(messages, sessions.ledger().state().catalog()));
+    // The commit's label is this node's place in the ledger, which has to cover the rows.
+    long endSeq = session.transaction().acknowledged();
+    WinnowException.await(
+        sessions.ledger().await(state -> state.watermark() >= endSeq, TROUBLE_PATIENCE_MILLIS));
     for (KafkaMessage message : messages) {
       if (message.value() == null && !message.problem().isEmpty()) {
         LOG.error(
