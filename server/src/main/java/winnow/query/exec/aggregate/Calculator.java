@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
@@ -45,8 +47,10 @@ public final class Calculator implements GroupStates {
             .map(call -> Recipe.of(call.function(), call.arguments(), call.filter(), call.type()))
             .toList();
     List<Part> columns = recipes.stream().flatMap(recipe -> recipe.parts().stream()).toList();
-    this.parts = columns.stream().distinct().toList();
-    this.layout = columns.stream().mapToInt(parts::indexOf).toArray();
+    Map<Part, Integer> places = new LinkedHashMap<>();
+    this.layout = new int[columns.size()];
+    Arrays.setAll(layout, at -> places.computeIfAbsent(columns.get(at), _ -> places.size()));
+    this.parts = List.copyOf(places.keySet());
     this.accumulators = parts.stream().map(Part::start).toList();
   }
 
