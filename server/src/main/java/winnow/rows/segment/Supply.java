@@ -6,6 +6,9 @@ import java.util.List;
 /**
  * Where decoded columns get their arrays. Reused arrays stay in the processor's cache, and spare
  * the collector eight bytes for every value scanned. Their old contents are arbitrary.
+ *
+ * <p>Nobody reserves them, so none is longer than a batch has needed. Batches of wide rows are
+ * short.
  */
 public final class Supply {
   /** Makes a new array every time. Safe from any thread. */
@@ -38,7 +41,9 @@ public final class Supply {
       return new long[size];
     }
     if (longsTaken == longs.size()) {
-      longs.add(new long[Segment.WINDOW_ROWS]);
+      longs.add(new long[size]);
+    } else if (longs.get(longsTaken).length < size) {
+      longs.set(longsTaken, new long[size]);
     }
     return longs.get(longsTaken++);
   }
@@ -48,7 +53,9 @@ public final class Supply {
       return new int[size];
     }
     if (intsTaken == ints.size()) {
-      ints.add(new int[Segment.WINDOW_ROWS]);
+      ints.add(new int[size]);
+    } else if (ints.get(intsTaken).length < size) {
+      ints.set(intsTaken, new int[size]);
     }
     return ints.get(intsTaken++);
   }
