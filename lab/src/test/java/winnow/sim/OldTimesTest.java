@@ -81,6 +81,7 @@ class OldTimesTest {
     for (int key = 0; t.state().timeline().pages() == 0; key += 2) {
       assertThat(key).isLessThan(20_000);
       t.write(key, key + 2, 1);
+      t.world.runFor(Timeline.GRAIN_MILLIS);
     }
   }
 

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.postgresql.PGConnection;
@@ -45,6 +46,13 @@ public final class Sql {
   /** The first value of a query's first row. */
   public static long number(Connection connection, String sql) throws SQLException {
     return Long.parseLong(rows(connection, sql).getFirst().split("\\|")[0]);
+  }
+
+  /** Reads the present as of its time, which adds a stamp to the cluster's record of times. */
+  public static void addStamp(Connection connection) throws SQLException {
+    execute(connection, "SET winnow.as_of = '" + Instant.now().plusMillis(2) + "'");
+    execute(connection, "SELECT watermark()");
+    execute(connection, "RESET winnow.as_of");
   }
 
   /** Sends CSV lines with one COPY. */

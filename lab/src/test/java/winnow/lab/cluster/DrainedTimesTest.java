@@ -92,17 +92,19 @@ class DrainedTimesTest {
     }
   }
 
-  /** Returns the number of rows that it took. A statement of several has a stamp of its own. */
+  /** Returns the number of rows that it took. */
   private static int fillAPage(ProcessCluster cluster) throws SQLException {
     try (Connection db = cluster.connect(0)) {
       Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
       int rows = 0;
+      for (; rows < 600; rows += 2) {
+        Sql.execute(db, "INSERT INTO t VALUES (%d), (%d)".formatted(rows, rows + 1));
+      }
       // The file is written before the page leaves the ledger's state, so a few more follow.
       for (int more = 20; more > 0; more -= Files.exists(cluster.folder(0).resolve(FILE)) ? 1 : 0) {
-        Sql.execute(
-            db, "INSERT INTO t VALUES (%d), (%d); TABLE t LIMIT 0".formatted(rows, rows + 1));
-        rows += 2;
+        Sql.addStamp(db);
       }
+      Sql.execute(db, "INSERT INTO t VALUES (%d)".formatted(rows++));
       return rows;
     }
   }

@@ -110,6 +110,26 @@ class BackupPastTest {
     }
   }
 
+  @Test
+  @Timeout(120)
+  void roundsThatShareAStampKeepTheirWatermarksInARestore(@TempDir Path dir) throws Exception {
+    int rows = 0;
+    try (EmbeddedNode old = EmbeddedNode.start(dir.resolve("old"));
+        Connection db = old.connect(0)) {
+      execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
+      while (rows == 0 || old.ledger().state().timeline().recent().getLast().rounds() == null) {
+        execute(db, "INSERT INTO t VALUES (%d), (%d)".formatted(rows++, rows++));
+      }
+      assertThat(run(old.endpoints(), "backup", dir.resolve("backup"))).endsWith("exit 0");
+    }
+    try (EmbeddedNode fresh = EmbeddedNode.start(dir.resolve("fresh"))) {
+      assertThat(run(fresh.endpoints(), "restore", dir.resolve("backup"))).endsWith("exit 0");
+      for (int number = rows - 5; number <= rows; number++) {
+        assertThat(rowsAt(fresh, number)).isEqualTo(number - number % 2);
+      }
+    }
+  }
+
   private static void awaitShelving(EmbeddedNode node) {
     while (node.ledger().state().timeline().recent().size() > StampPage.MOST_STAMPS) {
       Pause.millis(50);

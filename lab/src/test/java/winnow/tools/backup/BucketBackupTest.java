@@ -2,6 +2,7 @@ package winnow.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.addStamp;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -269,9 +270,11 @@ class BucketBackupTest {
         Connection db = node.connect(0)) {
       execute(db, TABLE);
       execute(db, server.setting("p", ""));
-      // A statement of several rows has a stamp of its own.
-      for (int id = 0; node.ledger().state().timeline().pages() == 0; id += 2) {
+      for (int id = 0; id < 1000; id += 2) {
         insert(db, id, 2);
+      }
+      while (node.ledger().state().timeline().pages() == 0) {
+        addStamp(db);
       }
       awaitCheckpoint(db);
       server.request("/" + server.objects("p/times/").getFirst(), "-XDELETE");

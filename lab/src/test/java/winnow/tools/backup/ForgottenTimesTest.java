@@ -2,6 +2,7 @@ package winnow.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static winnow.lab.cluster.Sql.addStamp;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 import static winnow.lab.cluster.Sql.rows;
@@ -30,9 +31,11 @@ class ForgottenTimesTest {
     try (EmbeddedNode node = EmbeddedNode.start(dir.resolve("node"), "expiry.timesMillis=0");
         Connection db = node.connect(0)) {
       execute(db, "CREATE TABLE gone (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY)");
-      for (int id = 0; node.ledger().state().timeline().pages() == 0; id += 2) {
-        execute(db, "INSERT INTO gone VALUES (%d), (%d)".formatted(id, id + 1));
+      execute(db, "INSERT INTO gone SELECT generate_series(1, 100)");
+      while (node.ledger().state().timeline().pages() == 0) {
+        addStamp(db);
       }
+      execute(db, "INSERT INTO gone VALUES (0)");
       execute(db, "INSERT INTO t VALUES (1), (2)");
       kept = number(db, "SELECT watermark()");
       arrivals = rows(db, ARRIVALS);

@@ -142,7 +142,12 @@ public sealed interface OrderCommand extends Command {
       return next.with(
           state
               .timeline()
-              .afterStep(observation, state.order(), next.order().numbered(), round.isDivisible()));
+              .afterStep(
+                  observation,
+                  state.order(),
+                  next.order().numbered(),
+                  round.isDivisible(),
+                  state.releases().level()));
     }
   }
 
@@ -159,7 +164,7 @@ public sealed interface OrderCommand extends Command {
       Stamp stamp =
           new Stamp(
               wallMillis, wallMillis, firstSeq, endSeq, next.watermark(), round.isAtomicWrite());
-      return next.with(next.timeline().note(stamp, false));
+      return next.with(next.timeline().note(stamp));
     }
   }
 

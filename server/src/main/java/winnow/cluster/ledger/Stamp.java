@@ -1,5 +1,7 @@
 package winnow.cluster.ledger;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What some neighbouring entries did to the sequence, and when, by the leader's time of day. From
  * one stamp to the next, nothing that they know falls.
@@ -8,7 +10,8 @@ package winnow.cluster.ledger;
  * @param watermark as live reads had it at {@code lastMillis}, or {@link #BLIND}, {@link #LOST} or
  *     what {@link #blindAt} gives
  * @param atomicWrite whether no read may end among the rows, since that could split a statement or
- *     a transaction. They are then of one round.
+ *     a transaction. They are then of one round, but for {@code rounds}.
+ * @param rounds the places among such rows at which a read may end all the same
  */
 public record Stamp(
     long firstMillis,
@@ -16,7 +19,8 @@ public record Stamp(
     long firstSeq,
     long endSeq,
     long watermark,
-    boolean atomicWrite) {
+    boolean atomicWrite,
+    @Nullable RoundEnds rounds) {
   /**
    * In place of a watermark: nobody knows which one live reads had from this stamp's time until the
    * next one's, nor when in between its rows were numbered.
@@ -37,6 +41,25 @@ public record Stamp(
 
   /** What a backup holds in place of a page that no member has. */
   public static final Stamp LOST_PAGE = new Stamp(0, 0, 0, 0, LOST, false);
+
+  public Stamp(
+      long firstMillis,
+      long lastMillis,
+      long firstSeq,
+      long endSeq,
+      long watermark,
+      boolean atomicWrite) {
+    this(firstMillis, lastMillis, firstSeq, endSeq, watermark, atomicWrite, null);
+  }
+
+  /** The last number up to one of its rows' at which a read may end. */
+  public long lastEndBy(long seq) {
+    return atomicWrite ? firstSeq + ends().lastBy(seq - firstSeq) : seq;
+  }
+
+  RoundEnds ends() {
+    return rounds == null ? RoundEnds.NONE : rounds;
+  }
 
   /**
    * In place of a watermark, from level 3: it is blind, but its rows were numbered at this time of
@@ -66,7 +89,7 @@ public record Stamp(
   /** As a cluster below level 3 can hold it. */
   public Stamp withoutTimeIfBlind() {
     return isTimedBlind()
-        ? new Stamp(firstMillis, lastMillis, firstSeq, endSeq, BLIND, atomicWrite)
+        ? new Stamp(firstMillis, lastMillis, firstSeq, endSeq, BLIND, atomicWrite, rounds)
         : this;
   }
 

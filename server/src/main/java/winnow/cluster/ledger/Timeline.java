@@ -23,6 +23,9 @@ public record Timeline(long pages, List<Stamp> recent, long firstPage, long firs
   /** How long one stamp may go on taking in entries, and so the precision of all times. */
   public static final long GRAIN_MILLIS = 250;
 
+  /** So many stamps may come faster than one a grain, before rounds of several rows share them. */
+  private static final int BURST_STAMPS = 128;
+
   /** No later stamp can have an earlier time. */
   public long clockMillis() {
     return recent.isEmpty() ? Long.MIN_VALUE : recent.getLast().lastMillis();
@@ -52,9 +55,12 @@ public record Timeline(long pages, List<Stamp> recent, long firstPage, long firs
 
   /** Stamps the watermark that the leader saw, and the rows that its entry numbered. */
   Timeline afterStep(
-      WatermarkObservation observation, Order before, long endSeq, boolean divisible) {
+      WatermarkObservation observation, Order before, long endSeq, boolean divisible, int level) {
     long firstSeq = before.numbered();
-    boolean sameRound = !before.tail().isEmpty();
+    Joining joining =
+        before.tail().isEmpty()
+            ? level >= RoundEnds.LEVEL ? Joining.AS_ANOTHER_ROUND : Joining.ONLY_SINGLE_ROWS
+            : Joining.AS_SAME_ROUND;
     boolean wasBlind = !recent.isEmpty() && recent.getLast().isBlind();
     // An old observation ends no blindness, since a stamp before that may have a higher watermark.
     if (observation.nowMillis() == Timeline.UNKNOWN_TIME
@@ -62,7 +68,7 @@ public record Timeline(long pages, List<Stamp> recent, long firstPage, long firs
       long millis = Math.max(0, clockMillis());
       boolean timed = observation.clockMillis() > 0 && endSeq > firstSeq;
       long blind = timed ? Stamp.blindAt(observation.clockMillis()) : Stamp.BLIND;
-      return note(new Stamp(millis, millis, firstSeq, endSeq, blind, divisible), sameRound);
+      return note(new Stamp(millis, millis, firstSeq, endSeq, blind, divisible), joining);
     }
     long watermark =
         Math.max(observation.watermark(), recent.isEmpty() ? 0 : recent.getLast().watermark());
@@ -70,10 +76,10 @@ public record Timeline(long pages, List<Stamp> recent, long firstPage, long firs
     if (lacksRise(before) && watermark > recent.getLast().watermark()) {
       long since = observation.sinceMillis();
       seen = wasBlind ? this : beforeRise(observation);
-      seen = seen.note(new Stamp(since, since, firstSeq, firstSeq, watermark, false), false);
+      seen = seen.note(new Stamp(since, since, firstSeq, firstSeq, watermark, false));
     }
     long millis = seen.lacksRise(before) ? seen.clockMillis() : observation.nowMillis();
-    return seen.note(new Stamp(millis, millis, firstSeq, endSeq, watermark, divisible), sameRound);
+    return seen.note(new Stamp(millis, millis, firstSeq, endSeq, watermark, divisible), joining);
   }
 
   /**
@@ -101,22 +107,33 @@ public record Timeline(long pages, List<Stamp> recent, long firstPage, long firs
     return plus(new Stamp(stood, stood, last.endSeq(), last.endSeq(), watermark, false));
   }
 
+  /** How new rows may join the last stamp. */
+  private enum Joining {
+    /** Only if neither has rows that must not be split. */
+    ONLY_SINGLE_ROWS,
+    AS_SAME_ROUND,
+    AS_ANOTHER_ROUND
+  }
+
+  /** For rows that begin a round, or none. */
+  Timeline note(Stamp next) {
+    return note(next, Joining.ONLY_SINGLE_ROWS);
+  }
+
   /**
    * Adds a stamp of one moment, to the last if that is young. The end of every round is a
-   * watermark, so it never comes to lie inside an atomic write stamp.
-   *
-   * @param sameRound whether its rows belong to the round of the rows before them
+   * watermark, so it lies inside an atomic write stamp only as one of its {@link RoundEnds}.
    */
-  Timeline note(Stamp next, boolean sameRound) {
+  private Timeline note(Stamp next, Joining joining) {
     long millis = Math.max(next.lastMillis(), clockMillis());
     Stamp last = recent.isEmpty() ? null : recent.getLast();
-    boolean hasRows = next.endSeq() > next.firstSeq();
+    boolean newRound = next.endSeq() > next.firstSeq() && joining != Joining.AS_SAME_ROUND;
     if (last == null
         || millis - last.firstMillis() >= GRAIN_MILLIS
         || last.endSeq() != next.firstSeq()
         || last.isBlind() != next.isBlind()
         || !last.sharesArrivalWith(next)
-        || (last.atomicWrite() ? hasRows && !sameRound : next.atomicWrite())) {
+        || (last.atomicWrite() ? newRound && !takesRound(joining, millis) : next.atomicWrite())) {
       return plus(
           new Stamp(
               millis,
@@ -133,8 +150,20 @@ public record Timeline(long pages, List<Stamp> recent, long firstPage, long firs
             last.firstSeq(),
             next.endSeq(),
             last.isTimedBlind() ? last.watermark() : next.watermark(),
-            last.atomicWrite());
+            last.atomicWrite(),
+            last.atomicWrite() && newRound
+                ? last.ends().plus(last.endSeq() - last.firstSeq())
+                : last.rounds());
     return with(TreePVector.from(recent).with(recent.size() - 1, grown));
+  }
+
+  /** A round keeps its own time, unless stamps have lately come faster than one a grain. */
+  private boolean takesRound(Joining joining, long millis) {
+    int latest = Math.min(recent.size(), BURST_STAMPS);
+    return joining == Joining.AS_ANOTHER_ROUND
+        && (latest == BURST_STAMPS || pages > 0)
+        && millis - recent.get(recent.size() - latest).firstMillis() < latest * GRAIN_MILLIS
+        && !recent.getLast().ends().isFull();
   }
 
   public Timeline with(List<Stamp> latest) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Bookmark;
+import winnow.cluster.ledger.OldStamp;
 import winnow.cluster.ledger.Stamp;
 
 /**
@@ -22,12 +23,16 @@ public record StampPage(long cluster, long number, List<Stamp> steps, Bookmark s
   public static final int BYTES = 8 << 10;
   public static final int MOST_STAMPS = 1000;
 
-  private static final Envelope<StampPage> FORMAT = new Envelope<>("stamps", 2, StampPage.class);
+  private static final Envelope<StampPage> FORMAT = new Envelope<>("stamps", 3, StampPage.class);
+  private static final Envelope<Version2> FORMAT_2 = new Envelope<>("stamps", 2, Version2.class);
   private static final Envelope<Version1> FORMAT_1 = new Envelope<>("stamps", 1, Version1.class);
   private static final Stamp ORIGIN = new Stamp(0, 0, 0, 0, 0, false);
 
   /** It has no bookmark, and may have no room for one, so it is copied in this form. */
-  public record Version1(long cluster, long number, List<Stamp> steps) {}
+  public record Version1(long cluster, long number, List<OldStamp> steps) {}
+
+  /** For a page that earlier releases can read. */
+  record Version2(long cluster, long number, List<OldStamp> steps, Bookmark source) {}
 
   /** A page with as many of the first stamps as fit. There are over {@link #MOST_STAMPS}. */
   static StampPage of(long cluster, long number, List<Stamp> stamps, Bookmark source) {
@@ -41,7 +46,8 @@ public record StampPage(long cluster, long number, List<Stamp> steps, Bookmark s
               stamp.firstSeq() - before.endSeq(),
               stamp.endSeq() - stamp.firstSeq(),
               stamp.endSeq() - stamp.watermark(),
-              stamp.atomicWrite()));
+              stamp.atomicWrite(),
+              stamp.rounds()));
       before = stamp;
     }
     StampPage page = new StampPage(cluster, number, steps, source);
@@ -68,12 +74,10 @@ public record StampPage(long cluster, long number, List<Stamp> steps, Bookmark s
   }
 
   private static StampPage open(byte[] sealed) {
-    try {
-      return FORMAT.open(sealed);
-    } catch (WinnowException _) {
-      Version1 old = FORMAT_1.open(sealed);
-      return new StampPage(old.cluster, old.number, old.steps, Bookmark.NONE);
-    }
+    StampPage page = FORMAT.open(sealed);
+    return FORMAT_2.isEarlier(sealed)
+        ? new StampPage(page.cluster, page.number, page.steps, Bookmark.NONE)
+        : page;
   }
 
   public byte[] bytes() {
@@ -95,7 +99,8 @@ public record StampPage(long cluster, long number, List<Stamp> steps, Bookmark s
               seq,
               end,
               end - step.watermark(),
-              step.atomicWrite());
+              step.atomicWrite(),
+              step.rounds());
       stamps.add(stamp);
     }
     return stamps;
@@ -106,8 +111,12 @@ public record StampPage(long cluster, long number, List<Stamp> steps, Bookmark s
   }
 
   private byte[] seal() {
+    List<OldStamp> old = OldStamp.of(steps);
+    if (old == null) {
+      return FORMAT.seal(this);
+    }
     return source.equals(Bookmark.NONE)
-        ? FORMAT_1.seal(new Version1(cluster, number, steps))
-        : FORMAT.seal(this);
+        ? FORMAT_1.seal(new Version1(cluster, number, old))
+        : FORMAT_2.seal(new Version2(cluster, number, old, source));
   }
 }

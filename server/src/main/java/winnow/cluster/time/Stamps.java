@@ -98,7 +98,7 @@ public final class Stamps {
     if (stamp == null && watermark > 0) {
       refuseBeforeAllStamps(watermark);
     }
-    return stamp != null && stamp.atomicWrite() ? stamp.firstSeq() : watermark;
+    return stamp == null ? watermark : stamp.lastEndBy(watermark);
   }
 
   /** Releases before 0.4.0 recorded neither their watermarks nor the ends of statements. */

@@ -205,8 +205,8 @@ public final class Procedures {
 
   private byte[] stamps(long from, long to) {
     session.transaction().catchUp();
-    return SavedStamps.FORMAT.seal(
-        WinnowException.await(SavedStamps.of(node.host(), node.ledger().state(), from, to)));
+    return WinnowException.await(SavedStamps.of(node.host(), node.ledger().state(), from, to))
+        .seal();
   }
 
   /** It is empty if there is no such cut. */

@@ -12,6 +12,7 @@ import winnow.base.row.WinnowException;
 import winnow.base.wire.Envelope;
 import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.OldStamp;
 import winnow.cluster.ledger.RestorationCommand;
 import winnow.cluster.ledger.Stamp;
 import winnow.cluster.ledger.TimelineCommand;
@@ -20,12 +21,16 @@ import winnow.cluster.time.StampKeeper;
 /** A stretch of the timeline, by which a time gives the same watermark after a restore. */
 public record SavedStamps(List<Stamp> stamps) {
   public static final Envelope<SavedStamps> FORMAT =
-      new Envelope<>("backup stamps", 1, SavedStamps.class);
+      new Envelope<>("backup stamps", 2, SavedStamps.class);
+  private static final Envelope<Version1> FORMAT_1 =
+      new Envelope<>("backup stamps", 1, Version1.class);
   public static final int MAX_PAGES = 32;
 
   private static final int STAMPS_AT_ONCE = 1000;
   private static final int MOST_IN_STATE = 5000;
   private static final long SHELVE_MILLIS = 20_000;
+
+  record Version1(List<OldStamp> stamps) {}
 
   /** The pages {@code [from, to)}, of those that have left the ledger's state. */
   public static CompletableFuture<SavedStamps> of(
@@ -45,6 +50,12 @@ public record SavedStamps(List<Stamp> stamps) {
               .thenApply(stamps::addAll);
     }
     return read.thenApply(_ -> new SavedStamps(stamps));
+  }
+
+  /** In the oldest format that can hold them, so that earlier releases go on reading it. */
+  public byte[] seal() {
+    List<OldStamp> old = OldStamp.of(stamps);
+    return old == null ? FORMAT.seal(this) : FORMAT_1.seal(new Version1(old));
   }
 
   public int lostPages() {

@@ -233,8 +233,7 @@ record BucketScrub(
   private CompletableFuture<Boolean> putBack(SavedItem.StampPages pages) {
     return orLost(
         SavedStamps.of(context.host(), state, pages.from(), pages.to())
-            .thenCompose(
-                stamps -> HashedObjects.TIMES.write(bucket, SavedStamps.FORMAT.seal(stamps)))
+            .thenCompose(stamps -> HashedObjects.TIMES.write(bucket, stamps.seal()))
             .thenApply(pages.sha256()::equals),
         HashedObjects.TIMES.nameOf(pages.sha256()));
   }

@@ -122,7 +122,7 @@ final class CheckpointTry {
           long to = Math.min(pages, from + SavedStamps.MAX_PAGES);
           return then(
                   SavedStamps.of(host, cut, from, to),
-                  stamps -> HashedObjects.TIMES.write(bucket, SavedStamps.FORMAT.seal(stamps)))
+                  stamps -> HashedObjects.TIMES.write(bucket, stamps.seal()))
               .thenApply(hash -> new SavedItem.StampPages(from, to, hash));
         });
   }

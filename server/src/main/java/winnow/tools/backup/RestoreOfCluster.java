@@ -125,7 +125,7 @@ final class RestoreOfCluster {
       }
       waiting = lost;
     }
-    byte[] sealed = SavedStamps.FORMAT.seal(new SavedStamps(placed));
+    byte[] sealed = new SavedStamps(placed).seal();
     send(BackupCalls.of("restore_stamps", backup, sealed.length), sealed);
     return waiting;
   }
