@@ -1,8 +1,8 @@
-# A standby whose view was replaced refuses a whole restore
+# A standby whose view was replaced refused a whole restore
 
-**Found by** the tester of the operator's tools (a model). It is open.
+**Found by** the tester of the operator's tools (a model).
 
-**How it shows.** After `CREATE OR REPLACE VIEW` with another query, an empty cluster refuses a whole restore. The error said that it had had rows, and now names views too.
+**How it showed.** After `CREATE OR REPLACE VIEW` with another query, an empty cluster refused a whole restore, and said that it had had rows.
 
 **Cause.** The change takes sequence number 0 for its marker, which the backup's first row needs.
 
@@ -10,9 +10,12 @@
 
 - With the rounds set back too, the node stopped at the next write: the sequencer remembers round numbers.
 - With the rounds kept, the restore ended well, but a resend of its first row won, and the key showed twice. The key shards had passed the marker, so they skipped that row.
-  Every copy would have to be discarded by a new ledger entry. So would one that is absent, before it catches up from a sibling, which it does without knowing of that entry.
-  That is the way to a fix, but a mistake in it gives duplicates where there is now a refusal.
 
 **Weighed, and not built.** Taking no number in an empty cluster. Watermark 0 would then have two answers for the view.
 
-**Test.** `StandbyRestoreTest.aStandbyWhoseViewWasReplacedTakesAWholeRestore`.
+**Fix.** The second attempt, with the entry's index kept in the state as `rewoundAt`. An index is used only with states that have the value which it was opened under.
+A checkpoint or a sibling's winners from before that entry count for nothing, and the rounds that a node still holds are dropped. The standby's history of names is cleared too, since a view's former name would have hidden a table of the backup at its first watermarks.
+
+**Limits.** It needs level 4. A standby with a bucket, or with a thousand stamps, still refuses: its checkpoints or pages already name those numbers.
+
+**Tests.** `StandbyRestoreTest.aStandbyWhoseViewWasReplacedTakesAWholeRestore` and `aKeyIndexThatMissedTheStart…`.

@@ -10,7 +10,9 @@ package winnow.cluster.ledger;
  *     watermark.
  * @param outvotedAt the index of the last {@link OrderCommand.DoubtSupersessions}. Whatever is kept
  *     of the latest rows has it in its key.
+ * @param rewoundAt the index of the entry that set the sequence back to 0 for a restore, or 0. No
+ *     key index from before it may be used, since it has passed numbers that other rows now have.
  */
-public record Barriers(long fence, long shownAt, long outvotedAt) {
-  static final Barriers NONE = new Barriers(0, 0, 0);
+public record Barriers(long fence, long shownAt, long outvotedAt, long rewoundAt) {
+  static final Barriers NONE = new Barriers(0, 0, 0, 0);
 }

@@ -94,7 +94,8 @@ public record CatalogCommit(List<Step> steps, List<Table> written, @Nullable Bas
    */
   LedgerState apply(LedgerState before, LedgerState withRows, long endSeq) {
     Barriers old = withRows.barriers();
-    LedgerState state = withRows.with(new Barriers(old.fence(), endSeq, old.outvotedAt()));
+    LedgerState state =
+        withRows.with(new Barriers(old.fence(), endSeq, old.outvotedAt(), old.rewoundAt()));
     if (basis == null) {
       return replay(state, endSeq);
     }

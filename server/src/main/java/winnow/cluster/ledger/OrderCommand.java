@@ -184,7 +184,8 @@ public sealed interface OrderCommand extends Command {
     public LedgerState apply(LedgerState state) {
       Barriers old = state.barriers();
       return state.with(
-          new Barriers(Math.max(old.fence(), index), old.shownAt(), old.outvotedAt()));
+          new Barriers(
+              Math.max(old.fence(), index), old.shownAt(), old.outvotedAt(), old.rewoundAt()));
     }
   }
 
@@ -201,7 +202,7 @@ public sealed interface OrderCommand extends Command {
     @Override
     public LedgerState apply(LedgerState state) {
       Barriers old = state.barriers();
-      return state.with(new Barriers(old.fence(), old.shownAt(), state.index()));
+      return state.with(new Barriers(old.fence(), old.shownAt(), state.index(), old.rewoundAt()));
     }
   }
 

@@ -30,12 +30,14 @@ public sealed interface RestorationCommand {
             "this cluster holds a part of another backup",
             "Finish the restore of that one, or make a new cluster.");
       }
+      if (running == null && Markers.canBeTakenBack(state)) {
+        return set(Markers.takenBack(state), Restoration.RUNNING, backup);
+      }
       if (running == null
           && (state.order().numbered() > 0 || !state.catalog().tables().isEmpty())) {
         throw new WinnowException(
             SqlState.WRONG_STATE,
-            "this cluster has tables or has had rows, or has replaced or renamed a view,"
-                + " so it cannot keep the backup's _seq",
+            "this cluster has tables or has given out numbers, so it cannot keep the backup's _seq",
             "Restore into a new cluster, or name tables with --table to number their rows anew.");
       }
       return set(state, Restoration.RUNNING, backup);

@@ -92,7 +92,7 @@ public sealed interface TimelineCommand extends Command {
     @Override
     public LedgerState apply(LedgerState state) {
       Timeline timeline = state.timeline();
-      if (state.order().nextRound() > 0) {
+      if (state.order().nextRound() > 0 && Restoration.running(state.catalog()) == null) {
         throw new WinnowException(SqlState.WRONG_STATE, "this cluster has stamps of its own rows");
       }
       if (timeline.pages() == 0 && timeline.recent().stream().allMatch(one -> one.endSeq() == 0)) {

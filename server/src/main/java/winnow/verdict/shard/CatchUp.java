@@ -136,8 +136,11 @@ final class CatchUp {
                     .thenApply(_ -> donation.stretch()));
   }
 
+  /** Never true of an entry from before the sequence was set back. */
   private boolean hasApplied(LedgerState state, Bookmark entry) {
-    return state.index() >= entry.index() && context.ledger().includes(entry);
+    return state.index() >= entry.index()
+        && entry.index() >= state.barriers().rewoundAt()
+        && context.ledger().includes(entry);
   }
 
   private CompletableFuture<Stretch> fromRawRows(LedgerState state, long fromSeq) {

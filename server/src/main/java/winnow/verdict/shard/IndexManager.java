@@ -10,6 +10,7 @@ import winnow.base.host.LightLoops;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.LedgerState;
 import winnow.verdict.index.Budget;
 import winnow.verdict.index.IndexFiles;
 import winnow.verdict.index.KeyHash;
@@ -38,6 +39,9 @@ final class IndexManager {
   /** Null while it is closed or must not answer. Any thread may read it. */
   private volatile @Nullable KeyIndex index;
 
+  /** As the ledger had it when the index was last opened. It changes only while there is none. */
+  private volatile long rewoundAt;
+
   private @Nullable KeyIndex closing;
   private Budget budget = new Budget(0);
   private boolean working;
@@ -63,7 +67,13 @@ final class IndexManager {
   }
 
   @Nullable KeyIndex index() {
-    return index;
+    return indexFor(context.ledger().state());
+  }
+
+  /** Null also if the sequence was set back between this state and the index's opening. */
+  @Nullable KeyIndex indexFor(LedgerState state) {
+    KeyIndex open = index;
+    return state.barriers().rewoundAt() == rewoundAt && open == index ? open : null;
   }
 
   Workers workers() {
@@ -124,6 +134,9 @@ final class IndexManager {
 
   /** Starts whatever is due. */
   void step() {
+    if (index != null && index() == null) {
+      empty();
+    }
     KeyIndex open = index;
     WinnowException failure = open == null ? null : open.failure();
     if (failure != null) {
@@ -175,6 +188,8 @@ final class IndexManager {
     Budget memory = budget;
     long salt = context.host().random().nextLong();
     KeyIndex[] opened = new KeyIndex[1];
+    rewoundAt = context.ledger().state().barriers().rewoundAt();
+    LedgerSource source = new LedgerSource(context.ledger(), rewoundAt);
     closing = null;
     doomed = false;
     inUpkeep = true;
@@ -191,12 +206,7 @@ final class IndexManager {
           if (wanted) {
             opened[0] =
                 KeyIndex.open(
-                    files,
-                    new LedgerSource(context.ledger()),
-                    hash,
-                    context.tuning().fingerprintBits(),
-                    memory,
-                    salt);
+                    files, source, hash, context.tuning().fingerprintBits(), memory, salt);
           }
         },
         failure -> {

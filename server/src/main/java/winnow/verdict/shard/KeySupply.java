@@ -87,6 +87,7 @@ final class KeySupply {
   }
 
   private CompletableFuture<Donation> donate(ReadWinners request) {
+    long rewoundAt = context.ledger().state().barriers().rewoundAt();
     KeyIndex index = shards.furthest(request.range());
     if (index == null || index.judged() <= request.fromSeq()) {
       return CompletableFuture.failedFuture(
@@ -96,6 +97,9 @@ final class KeySupply {
         whileAwaited(),
         () -> {
           LedgerState state = context.ledger().state();
+          if (state.barriers().rewoundAt() != rewoundAt) {
+            throw new WinnowException(SqlState.UNAVAILABLE, "a restore has begun");
+          }
           Stretch stretch =
               index.winners(
                   request.range(),

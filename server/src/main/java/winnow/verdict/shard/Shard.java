@@ -247,7 +247,7 @@ final class Shard {
   /** Does whatever can be done now. Returns whether it waits for something that needs a timer. */
   boolean step(LedgerState state) {
     indexManager.step();
-    KeyIndex index = indexManager.index();
+    KeyIndex index = indexManager.indexFor(state);
     if (index != current) {
       current = index;
       goBackToIndex();

@@ -131,6 +131,7 @@ final class SliceInbox {
   private long earlierRoundMillis;
   private long lastRefusedRound = -1;
   private long watermark;
+  private long rewoundAt;
   private long bytes;
   private long ownRangesVersion = -1;
   private int[] ownRanges = {};
@@ -151,6 +152,12 @@ final class SliceInbox {
   }
 
   void observe(LedgerState state) {
+    if (state.barriers().rewoundAt() != rewoundAt) {
+      rewoundAt = state.barriers().rewoundAt();
+      while (!rounds.isEmpty()) {
+        forgetOldest();
+      }
+    }
     Arrivals awaited = rounds.get(watermark);
     if (awaited != null && state.watermark() > watermark) {
       long tookMillis = context.now() - awaited.seenMillis;
