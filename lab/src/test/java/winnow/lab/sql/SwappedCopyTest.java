@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 
+import com.google.common.base.Splitter;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -85,6 +86,46 @@ class SwappedCopyTest {
     assertThatThrownBy(() -> run(admin, COPY + "TABLE t@" + SWAP))
         .hasMessageContaining("would lack its expired keys and closed period");
     assertThatThrownBy(() -> run(admin, "TABLE old@")).hasMessageContaining("does not exist");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t@ RENAME TO first@; ALTER TABLE other@ RENAME TO t@",
+        "ALTER TABLE t@ RENAME TO first@; ALTER TABLE other@ RENAME TO t@ | DROP TABLE first@",
+        "DROP TABLE t@; ALTER TABLE other@ RENAME TO t@",
+        "DROP TABLE t@ | ALTER TABLE other@ RENAME TO t@",
+        "ALTER TABLE t@ RENAME TO first@ | CREATE TABLE t@ (id int PRIMARY KEY)"
+      })
+  void aCopyFromBeforeAnotherSwapNeedsTheRowsThatTheNameHasGotSince(String otherSwap)
+      throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY + "TABLE t@");
+    run(admin, COPY.replace("next", "other") + "TABLE t@");
+    for (String transaction : Splitter.on('|').split(otherSwap)) {
+      run(admin, transaction);
+    }
+    run(feed, "INSERT INTO t@ VALUES (2)");
+
+    for (String swap : List.of(RENAMES, "DROP TABLE t@; ALTER TABLE next@ RENAME TO t@")) {
+      assertThatThrownBy(() -> run(admin, swap)).hasMessageContaining("_seq >= 0");
+    }
+
+    run(admin, "INSERT INTO next@ SELECT * FROM t@ WHERE _seq >= 0");
+    run(admin, RENAMES);
+    assertThat(count()).isEqualTo(2);
+  }
+
+  @Test
+  void aCopyThatIsOnlyKeptHindersNoLaterSwap() throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY.replace("next", "kept") + "TABLE t@");
+
+    for (int id = 2; id < 5; id++) {
+      run(admin, COPY + "TABLE t@" + RENAMES);
+      run(admin, "DROP TABLE old@");
+      run(feed, "INSERT INTO t@ VALUES (" + id + ")");
+    }
+
+    assertThat(count()).isEqualTo(4);
   }
 
   private long count() throws SQLException {

@@ -50,6 +50,11 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
     return of(name).stream().anyMatch(meaning -> meaning.target == target);
   }
 
+  /** The names that have meant a target, as far as they are recorded. */
+  public Stream<String> namesOf(long target) {
+    return byName.keySet().stream().filter(name -> hasMeant(name, target));
+  }
+
   /** How often a change that took a number has given the name to one of these targets. */
   public long timesGiven(String name, LongPredicate targets) {
     return of(name).stream().filter(one -> one.from > 0 && targets.test(one.target)).count();

@@ -126,12 +126,17 @@ public final class Changes implements AutoCloseable {
     if (!passesName && (links.isEmpty() || CopiedTables.leaving(steps()).isEmpty())) {
       return;
     }
-    Swaps swaps = new Swaps(real, over(real).catalog(), links);
+    Catalog after = over(real).catalog();
+    Swaps swaps = new Swaps(real, after, links);
+    OvertakenCopies overtaken = new OvertakenCopies(real.catalog(), after, links);
     if (checked) {
+      List<TableSources.Link> implied = overtaken.linksToHolders(CatalogCommit.relations(steps()));
       copies.addAll(swaps.toCheck(copies));
+      copies.addAll(new Swaps(real, after, implied).toCheck(copies));
       swaps.checkNewHolders(steps());
     }
     swaps.ended().forEach(link -> add(link.removal(), "", null));
+    overtaken.upkeep().forEach(command -> add(command, "", null));
   }
 
   /** Whether it is a rename, or makes a table under a name that a living one has left. */

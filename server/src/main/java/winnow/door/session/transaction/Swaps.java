@@ -78,14 +78,19 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
       if (taker == null || taker.name().equals(was) || was.startsWith(Restoration.WORKING_PREFIX)) {
         continue;
       }
-      Table holder = catalog.tables().get(taker.name());
-      Table source = holder != null ? holder : lastHolder(catalog, taker.name());
+      Table source = holderOf(catalog, taker.name());
       // DROP and CREATE make another table, unless that is a copy.
       boolean isAnother = source == null || (after.table(source.id()) == null && was.isEmpty());
       if (source != null && !isAnother && new Successor(taker, source).hasKeyColumns()) {
         new Successor(taker, source).requireMeaning();
       }
     }
+  }
+
+  /** The table that has a name, or else the one that had it last, if that still exists. */
+  static @Nullable Table holderOf(Catalog catalog, String name) {
+    Table holder = catalog.tables().get(name);
+    return holder != null ? holder : lastHolder(catalog, name);
   }
 
   private static @Nullable Table lastHolder(Catalog catalog, String name) {
