@@ -19,6 +19,6 @@ Doubt is the watermark -1, so there is no new state, and a node of 0.7.0 refuses
 
 **Cost.** Some harmless queries are refused, such as one with a computed key: `GROUP BY` that key passes. A tool that renames first and drops the old table with its views in a later transaction needs `winnow.check_copies = off`.
 
-**Not covered.** Copies that 0.7.0 filled carry no doubt. Two connections that fill one copy at the same moment can overwrite each other's link.
+**Not covered.** Copies that 0.7.0 filled carry no doubt.
 
 **Tests.** `SwappedCopyTest`.

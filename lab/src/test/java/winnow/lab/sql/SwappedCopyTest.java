@@ -116,6 +116,80 @@ class SwappedCopyTest {
   }
 
   @Test
+  void aTableThatTakesItsNameBackNeedsTheRowsThatHaveComeSince() throws SQLException {
+    String back = "ALTER TABLE t@ RENAME TO next@; ALTER TABLE old@ RENAME TO t@";
+    run(admin, COPY + "TABLE t@" + SWAP);
+    run(admin, back);
+    run(admin, RENAMES);
+    run(admin, back);
+
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("lacks the rows");
+    run(admin, "INSERT INTO next@ TABLE t@");
+    run(admin, RENAMES);
+
+    run(feed, "INSERT INTO t@ VALUES (3)");
+    assertThatThrownBy(() -> run(admin, "DROP TABLE t@; ALTER TABLE old@ RENAME TO t@"))
+        .hasMessageContaining("lacks the rows");
+    assertThat(count()).isEqualTo(3);
+  }
+
+  @Test
+  void aCopyOfACopyGetsNoCreditForACatchUpThatItHasNotRead() throws SQLException {
+    run(admin, "DROP VIEW v@; INSERT INTO spare@ TABLE t@");
+    run(admin, "INSERT INTO t@ VALUES (2)");
+    run(admin, "BEGIN; TABLE spare@");
+    run(feed, "SET winnow.fresh = on; INSERT INTO spare@ TABLE t@");
+    run(admin, COPY + "TABLE spare@; COMMIT");
+
+    assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("lacks the rows");
+
+    run(admin, "INSERT INTO next@ TABLE spare@");
+    run(admin, RENAMES);
+    assertThat(count()).isEqualTo(2);
+  }
+
+  /** The even half is read first. The feed's connection then copies the odd one. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; INSERT INTO next@ %s | COMMIT | ",
+        "BEGIN; INSERT INTO next@ %s | | COMMIT",
+        "INSERT INTO spare@ %s | | INSERT INTO next@ TABLE spare@"
+      })
+  void aCopyInPartsLacksWhatHasComeSinceTheFirstWasRead(String script) throws SQLException {
+    String half = "SELECT * FROM t@ WHERE id % 2 = ";
+    List<String> steps = Splitter.on('|').splitToList(script.formatted(half + 0));
+    run(admin, "DROP VIEW v@; INSERT INTO t@ VALUES (4); CREATE TABLE next@ (id int PRIMARY KEY)");
+    run(admin, steps.get(0));
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    run(feed, "BEGIN; INSERT INTO next@ " + half + 1);
+    run(admin, steps.get(1));
+    run(feed, "COMMIT");
+    run(admin, steps.get(2));
+
+    assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("lacks the rows");
+    assertThat(count()).isEqualTo(3);
+  }
+
+  @Test
+  void aCatchUpDoesNotMakeUpForAnEarlierPartThatEndsMeanwhile() throws SQLException {
+    String half = "INSERT INTO spare@ SELECT * FROM t@ WHERE id % 2 = ";
+    run(admin, "DROP VIEW v@; INSERT INTO t@ VALUES (4)");
+    run(admin, "BEGIN;" + half + 0);
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    run(feed, half + 1);
+    long next = number(feed, "SELECT _seq + 1 FROM t" + suffix + " WHERE id = 2");
+    run(feed, "INSERT INTO t@ VALUES (3)");
+    run(feed, "BEGIN; INSERT INTO spare@ SELECT * FROM t@ WHERE _seq >= " + next);
+    run(admin, "COMMIT");
+    run(feed, "COMMIT");
+
+    assertThatThrownBy(() -> run(admin, RENAMES.replace("next", "spare")))
+        .hasMessageContaining("lacks the rows");
+  }
+
+  @Test
   void aCopyThatIsOnlyKeptHindersNoLaterSwap() throws SQLException {
     run(admin, "DROP VIEW v@;" + COPY.replace("next", "kept") + "TABLE t@");
 

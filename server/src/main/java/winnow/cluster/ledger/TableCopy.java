@@ -26,7 +26,7 @@ public record TableCopy(long table, String name, long watermark) {
               .formatted(name),
           "Late resends would win in the copy. If none can come, SET winnow.check_copies = off.");
     }
-    if (state.extents().hasRowsFrom(table, watermark)) {
+    if (hasLaterRows(state)) {
       throw new WinnowException(
           Conflicts.CONFLICT,
           "table \"%s\" cannot be renamed or dropped: rows have arrived since this transaction copied from it"
@@ -44,12 +44,16 @@ public record TableCopy(long table, String name, long watermark) {
   public @Nullable String lack(LedgerState state) {
     if (hasEndedRows(state)) {
       return "its expired keys and closed period, so that late resends would win";
-    } else if (state.extents().hasRowsFrom(table, watermark)) {
+    } else if (hasLaterRows(state)) {
       return "the rows that have arrived since watermark " + watermark;
     }
     return hasLaterColumns(state)
         ? "the changes to its columns since watermark " + watermark
         : null;
+  }
+
+  public boolean hasLaterRows(LedgerState state) {
+    return state.extents().hasRowsFrom(table, watermark);
   }
 
   private boolean hasEndedRows(LedgerState state) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.catalog.Catalog;
 
 /**
@@ -37,10 +38,16 @@ public final class TableSources {
       return new CatalogCommand.SetProperty(name(), null);
     }
 
-    /** Whether the catalog has these two tables linked, and knows of any doubt. */
-    public boolean isKnownTo(Catalog catalog) {
+    /** The catalog's link between these two tables. */
+    public @Nullable Link storedIn(Catalog catalog) {
       String stored = catalog.properties().get(name());
-      return stored != null && (!isInDoubt() || Long.parseLong(stored) == IN_DOUBT);
+      return stored == null ? null : new Link(copy, source, Long.parseLong(stored));
+    }
+
+    /** That the link between these two tables is still the catalog's. */
+    public Premise unchangedSince(Catalog catalog) {
+      return Premise.property(
+          "what the table has copied", name(), catalog.properties().get(name()));
     }
 
     /** The same for all links between these two tables. */

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -55,6 +56,9 @@ public final class SessionQuery {
 
   /** From which number on its last run gave all rows of its table. */
   private long wholeFrom;
+
+  /** The state in which its last run began, if that filled keys and has yet to be noted. */
+  private @Nullable LedgerState readIn;
 
   public SessionQuery(Sessions node, Session session, String sql, List<@Nullable Type> declared) {
     this.node = node;
@@ -214,6 +218,7 @@ public final class SessionQuery {
     Batch values = read(arguments, variables.zone());
     Set<Long> read = plan.tables();
     TableTail tail = plan.tail();
+    readIn = keys.isEmpty() ? null : real;
     wholeFrom = tail == null ? Long.MAX_VALUE : tail.firstSeq(values);
     Batches rows =
         node.engine()
@@ -304,11 +309,14 @@ public final class SessionQuery {
 
   /** Says that the rows of its last run, which were so many, have gone into this table. */
   public void noteCopiedTo(Table table, long rows) {
-    session.transaction().noteCopy(table, plan, rows, wholeFrom, readAt);
+    LedgerState state = Objects.requireNonNullElse(readIn, node.ledger().state());
+    readIn = null;
+    session.transaction().noteCopy(table, plan, rows, wholeFrom, readAt, state);
   }
 
   /** Says that the value of its last run has gone into the key of a row of this table. */
   void noteKeyGivenTo(Table table) {
+    readIn = null;
     session.transaction().noteKeyFrom(plan, table, readAt);
   }
 

@@ -121,7 +121,10 @@ public final class Changes implements AutoCloseable {
     if (checked && passesName) {
       relyOn(ViewsLeftBehind.refuse(real, steps(), over(real).catalog()));
     }
-    sources.added().unknownTo(real.catalog()).forEach(link -> add(link.storing(), "", null));
+    for (TableSources.Link link : sources.added().lowered(real.catalog())) {
+      relyOn(List.of(link.unchangedSince(real.catalog())));
+      add(link.storing(), "", null);
+    }
     List<TableSources.Link> links = sources.added().over(TableSources.all(real.catalog()));
     if (!passesName && (links.isEmpty() || CopiedTables.leaving(steps()).isEmpty())) {
       return;

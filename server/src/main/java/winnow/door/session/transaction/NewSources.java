@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +18,14 @@ import winnow.base.row.Kind;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Command;
+import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.TableCopy;
 import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.TableSources.Link;
 import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.NameHistory;
 import winnow.query.engine.QueryEngine;
 import winnow.query.rewrite.KeptWinners;
@@ -26,52 +33,78 @@ import winnow.query.rewrite.KeptWinners;
 /**
  * What a transaction adds to the {@link TableSources}.
  *
- * @param links by their names
+ * @param changes by their links' names, in order
  */
-record NewSources(TreePMap<String, Link> links) {
+record NewSources(TreePMap<String, List<LinkChange>> changes) {
   static final NewSources NONE = new NewSources(TreePMap.empty());
 
   /**
-   * After a query's rows have gone into a table. The first such query of a source sets the copy's
-   * watermark. A later one raises it only if it has all rows that came between: the second half of
-   * a copy by venue does not make up for what has reached the first.
+   * After a query's rows have gone into a table. A copy's watermark is the lowest of its parts. A
+   * query raises it only if it has all rows that came between: the second half of a copy by venue
+   * does not make up for what has reached the first.
    *
    * <p>A query that is not shown to keep a source's winners puts the link in doubt for good.
    *
    * @param wholeFrom from which number on the query gave all rows of its only source
+   * @param state the one in which it began
    */
   NewSources afterCopy(
-      Table target, QueryEngine.Prepared query, long wholeFrom, long watermark, Catalog catalog) {
+      Table target, QueryEngine.Prepared query, long wholeFrom, long watermark, LedgerState state) {
+    Catalog catalog = state.catalog();
     long copy = target.id();
     Set<Long> sources = query.tables();
     KeptWinners kept = query.keptWinners();
+    Map<Long, Link> own = new HashMap<>();
+    linksOf(copy, catalog).forEach(link -> own.put(link.source(), link));
     List<Link> continued =
-        over(TableSources.of(catalog, copy)).stream()
-            .filter(old -> old.copy() == copy && sources.contains(old.source()))
-            .filter(old -> wholeFrom <= old.watermark())
+        own.values().stream()
+            .filter(old -> sources.contains(old.source()) && wholeFrom <= old.watermark())
             .toList();
     boolean catchesUp = continued.stream().anyMatch(old -> hasLaterColumns(target, old, catalog));
     boolean skipsWinners = kept.replays() && wholeFrom > 0 && continued.isEmpty();
-    Map<String, Link> made = new HashMap<>();
+    NewSources all = this;
     for (long read : sources) {
       List<Link> reached = new ArrayList<>(List.of(new Link(copy, read, watermark)));
-      for (Link earlier : over(TableSources.of(catalog, read))) {
-        if (earlier.copy() == read && read != copy) {
-          reached.add(new Link(copy, earlier.source(), Math.min(watermark, earlier.watermark())));
-        }
-      }
+      reached.addAll(read == copy ? List.of() : inherited(copy, read, watermark, state));
       if (skipsWinners || !kept.tables().contains(read) || padsKeys(target, catalog.table(read))) {
         reached.replaceAll(Link::doubted);
       }
       for (Link link : reached) {
-        boolean isFirst = !links.containsKey(link.name()) && !link.isKnownTo(catalog);
-        if (link.source() != copy && (isFirst || catchesUp || link.isInDoubt())) {
-          Link own = links.getOrDefault(link.name(), link);
-          made.merge(link.name(), later(own, link), NewSources::later);
-        }
+        Link old = own.get(link.source());
+        long from =
+            old == null || !catchesUp
+                ? LinkChange.PART
+                : link.source() == read ? wholeFrom : old.watermark();
+        all = link.source() == copy ? all : all.with(new LinkChange(link, from));
       }
     }
-    return new NewSources(links.plusAll(made));
+    return all;
+  }
+
+  /** The table that was read may have caught up by rows which came too late for the read. */
+  private List<Link> inherited(long copy, long read, long watermark, LedgerState state) {
+    boolean isOutdated =
+        watermark < state.watermark() && new TableCopy(read, "", watermark).hasLaterRows(state);
+    long highest = isOutdated ? 0 : watermark;
+    return linksOf(read, state.catalog()).stream()
+        .map(link -> new Link(copy, link.source(), Math.min(highest, link.watermark())))
+        .toList();
+  }
+
+  private List<Link> linksOf(long copy, Catalog catalog) {
+    return over(TableSources.of(catalog, copy)).stream()
+        .filter(link -> link.copy() == copy)
+        .toList();
+  }
+
+  private NewSources with(LinkChange change) {
+    String name = change.read().name();
+    List<LinkChange> earlier = changes.getOrDefault(name, List.of());
+    // A transaction of many such statements reads at one watermark.
+    return !earlier.isEmpty() && earlier.getLast().equals(change)
+        ? this
+        : new NewSources(
+            changes.plus(name, Stream.concat(earlier.stream(), Stream.of(change)).toList()));
   }
 
   /**
@@ -94,7 +127,7 @@ record NewSources(TreePMap<String, Link> links) {
         continue;
       }
       Link link = new Link(copy.id(), id, 0);
-      boolean hasFilled = links.containsKey(link.name()) || link.isKnownTo(catalog);
+      boolean hasFilled = changes.containsKey(link.name()) || link.storedIn(catalog) != null;
       if (source.hasDroppedColumn()
           ? crosses || hasFilled
           : crosses && hasFilled && hasRenamed(source, catalog)) {
@@ -119,25 +152,58 @@ record NewSources(TreePMap<String, Link> links) {
 
   /** Stored links, as the transaction leaves them, and with all of its own. */
   List<Link> over(List<Link> stored) {
-    Map<String, Link> all = new TreeMap<>(links);
-    stored.forEach(link -> all.merge(link.name(), link, NewSources::later));
+    Map<String, Link> all = new TreeMap<>();
+    stored.forEach(link -> all.put(link.name(), link));
+    changes.forEach(
+        (name, some) -> some.forEach(change -> all.put(name, change.apply(all.get(name)))));
     return List.copyOf(all.values());
   }
 
-  /** To store before the rows or with them, so that no failure leaves a copy without its link. */
-  List<Link> unknownTo(Catalog catalog) {
-    return links.values().stream().filter(link -> !link.isKnownTo(catalog)).toList();
+  /** The links that must change before the rows are stored, or with them. */
+  List<Link> lowered(Catalog catalog) {
+    return changed(catalog, LinkChange::lower);
   }
 
-  /** To store after the rows, so that no failure leaves a link that claims too much. */
-  List<Link> raising(Catalog catalog) {
-    return links.values().stream()
-        .filter(
-            link ->
-                TableSources.of(catalog, link.copy()).stream()
-                    .anyMatch(
-                        old -> old.source() == link.source() && !later(old, link).equals(old)))
+  /** Those that may change once the rows are stored. */
+  List<Link> raised(Catalog catalog) {
+    // A link that the transaction's own swap has ended stays so.
+    return changed(catalog, LinkChange::apply).stream()
+        .filter(link -> link.storedIn(catalog) != null)
         .toList();
+  }
+
+  private List<Link> changed(Catalog catalog, BiFunction<LinkChange, @Nullable Link, Link> step) {
+    List<Link> changed = new ArrayList<>();
+    for (List<LinkChange> some : changes.values()) {
+      Link stored = some.getFirst().read().storedIn(catalog);
+      Link link = step.apply(some.getFirst(), stored);
+      for (LinkChange change : some.subList(1, some.size())) {
+        link = step.apply(change, link);
+      }
+      if (!link.equals(stored)) {
+        changed.add(link);
+      }
+    }
+    return changed;
+  }
+
+  /** Stores some of its links. If another connection changes one meanwhile, it starts from that. */
+  static void store(Ledger ledger, Function<Catalog, List<Link>> links) {
+    Catalog seen = ledger.state().catalog();
+    for (Link link : links.apply(seen)) {
+      try {
+        WinnowException.await(
+            ledger.propose(
+                new Command.Provided(List.of(link.unchangedSince(seen)), link.storing())));
+      } catch (WinnowException failure) {
+        if (!failure.state().equals(Conflicts.CONFLICT)) {
+          throw failure;
+        }
+        WinnowException.await(ledger.read());
+        store(ledger, links);
+        return;
+      }
+    }
   }
 
   /**
@@ -163,12 +229,5 @@ record NewSources(TreePMap<String, Link> links) {
             .filter(name -> source.indexOf(name) >= 0)
             .toList()
             .equals(namesOf(source.visible().fields()));
-  }
-
-  private static Link later(Link one, Link other) {
-    if (one.isInDoubt() || other.isInDoubt()) {
-      return one.doubted();
-    }
-    return one.watermark() >= other.watermark() ? one : other;
   }
 }

@@ -11,8 +11,8 @@ import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.NameHistory;
 
 /**
- * The copies whose source has given its name to a third table. The feeds have gone on there, so a
- * copy that takes the name must have that table's rows too.
+ * The tables that have had a name which is now another's, and their copies. The feeds have gone on
+ * in that other table, so one of these that takes the name must have its rows too.
  *
  * @param after the catalog with a transaction's changes
  */
@@ -26,21 +26,25 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
   List<Link> linksToHolders(Iterable<Long> changed) {
     List<Link> implied = new ArrayList<>();
     for (long id : changed) {
-      Table copy = after.table(id);
-      Table holder = copy == null ? null : Swaps.holderOf(before, copy.name());
-      if (copy != null && holder != null && holder.id() != id && isOvertaken(copy, holder)) {
+      Table taker = after.table(id);
+      Table holder = taker == null ? null : Swaps.holderOf(before, taker.name());
+      if (taker == null || holder == null || holder.id() == id) {
+        continue;
+      }
+      String name = taker.name();
+      List<Long> sources =
+          links.stream().filter(link -> link.copy() == id).map(Link::source).toList();
+      if (sources.contains(holder.id())) {
+        continue;
+      }
+      if (names().hasMeant(name, id)) {
+        implied.add(new Link(id, holder.id(), names().lostAt(name, id)));
+      } else if (new DroppedSource(id, name).isKnownTo(before)
+          || sources.stream().anyMatch(source -> names().hasMeant(name, source))) {
         implied.add(new Link(id, holder.id(), 0));
       }
     }
     return implied;
-  }
-
-  private boolean isOvertaken(Table copy, Table holder) {
-    List<Long> sources =
-        links.stream().filter(link -> link.copy() == copy.id()).map(Link::source).toList();
-    return !sources.contains(holder.id())
-        && (new DroppedSource(copy.id(), copy.name()).isKnownTo(before)
-            || sources.stream().anyMatch(source -> names().hasMeant(copy.name(), source)));
   }
 
   /** Notes the names of the sources that are dropped, and forgets those that no copy needs. */

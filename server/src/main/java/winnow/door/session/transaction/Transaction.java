@@ -20,7 +20,6 @@ import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
-import winnow.cluster.ledger.TableSources;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.Conflicts;
 import winnow.cluster.ledger.catalog.PastNames;
@@ -118,11 +117,16 @@ public final class Transaction {
 
   /** Notes that so many rows of a query, which read at this watermark, have gone into a table. */
   public void noteCopy(
-      Table copy, QueryEngine.Prepared query, long count, long wholeFrom, long readAt) {
+      Table copy,
+      QueryEngine.Prepared query,
+      long count,
+      long wholeFrom,
+      long readAt,
+      LedgerState readIn) {
     LedgerState state = node.ledger().state();
     copied =
         copied.with(
-            copied.added().afterCopy(copy, query, wholeFrom, readAt, state.catalog()),
+            copied.added().afterCopy(copy, query, wholeFrom, readAt, readIn),
             copied.forSinks().after(copy, query, query.keptWinners(), count, readAt, state));
   }
 
@@ -601,15 +605,15 @@ public final class Transaction {
     }
     try {
       pipelined.awaitTurn();
-      if (!copied.added().links().isEmpty() && session.variables().checksCopies()) {
-        Swaps.checkRefills(node.ledger().state(), copied.added().links().values());
+      if (!copied.added().changes().isEmpty() && session.variables().checksCopies()) {
+        Swaps.checkRefills(node.ledger().state(), copied.added().over(List.of()));
       }
       if (changes.size() > 0) {
         changes.relyOn(premisesOfRows());
         changes.relyOn(session.premises());
         changes.relyOn(copied, session.variables().checksCopies());
       } else {
-        store(copied.added().unknownTo(node.ledger().state().catalog()));
+        NewSources.store(node.ledger(), copied.added()::lowered);
       }
       storeBy(new RowCommit(node, session.id(), rows, permit(), listener));
       raiseLinks();
@@ -618,14 +622,10 @@ public final class Transaction {
     }
   }
 
-  private void store(List<TableSources.Link> links) {
-    links.forEach(link -> WinnowException.await(node.ledger().propose(link.storing())));
-  }
-
   /** The rows are stored whatever becomes of this. A link that stays behind only refuses a swap. */
   private void raiseLinks() {
     try {
-      store(copied.added().raising(node.ledger().state().catalog()));
+      NewSources.store(node.ledger(), copied.added()::raised);
     } catch (WinnowException failure) {
       session.notify(
           Notice.warning(
