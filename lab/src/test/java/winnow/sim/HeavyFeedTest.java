@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.cluster.ledger.ExtentCommand;
@@ -20,6 +22,7 @@ class HeavyFeedTest {
 
   private ScaleRun run;
   private SimNode writer;
+  private int statementRows = STATEMENT_ROWS;
   private long sentRows;
 
   @Test
@@ -32,6 +35,33 @@ class HeavyFeedTest {
         .as("the rows that are not readable")
         .isLessThan(STATEMENT_ROWS * 5_000L / GAP_MILLIS);
     assertThat(run.toAcknowledge.getMaxValue()).isLessThan(5_000);
+  }
+
+  @Test
+  void itKeepsItsRateThoughEachRoundBringsMoreThanAnExtent() {
+    start(Map.of("order.paceMillis", "1500", "extent.rows", "25000"));
+
+    run.world.runFor(30_000);
+
+    assertThat(run.toAcknowledge.getMaxValue()).isLessThan(5_000);
+  }
+
+  /** Its holders are no neighbours, so their answers turn at corners, of which some are lost. */
+  @ParameterizedTest
+  @ValueSource(strings = {"z0", "z1"})
+  void itsChainsGoRoundALostZoneLongBeforeThatIsMarkedDown(String zone) {
+    statementRows = 20_000;
+    start(Map.of());
+    run.world.consensus().setSilenceMillis(20_000);
+    run.world.runFor(5_000);
+
+    run.world.nodes().stream()
+        .filter(node -> run.state().cluster().member(node.id()).place().zone().equals(zone))
+        .forEach(run.world.wires()::isolate);
+    run.world.runFor(8_000);
+
+    assertThat(sentRows - run.state().watermark()).isLessThan(statementRows * 1_000L / GAP_MILLIS);
+    assertThat(run.toAcknowledge.getMaxValue()).isLessThan(3_000);
   }
 
   @Test
@@ -77,7 +107,7 @@ class HeavyFeedTest {
     Map<String, String> all = new HashMap<>(settings);
     all.put("sim.memoryBytes", String.valueOf(80 << 20));
     all.put("order.windowRows", "1000000");
-    all.put("extent.rows", String.valueOf(EXTENT_ROWS));
+    all.putIfAbsent("extent.rows", String.valueOf(EXTENT_ROWS));
     run = new ScaleRun(1, NODES, all);
     writer = run.world.nodes().get(20);
     send();
@@ -85,7 +115,7 @@ class HeavyFeedTest {
 
   private void send() {
     run.world.after(GAP_MILLIS, this::send);
-    write(writer, STATEMENT_ROWS);
+    write(writer, statementRows);
   }
 
   private void write(SimNode node, int rows) {

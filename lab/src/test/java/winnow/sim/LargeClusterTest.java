@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.row.Batch;
 import winnow.base.row.LongColumn;
 import winnow.cluster.ledger.Member;
@@ -74,18 +76,12 @@ class LargeClusterTest {
   }
 
   /** A large cluster's leader takes up to 8 s to mark a silent node down. */
-  @Test
-  void fourPausedNodesLeaveAcknowledgedRowsReadableInTime() {
-    ScaleRun run = withFourOfAGroupPaused(1);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
+  void fourPausedNodesOfOneGroupHoldTheWatermarkOnlyBriefly(long seed) {
+    ScaleRun run = withFourOfAGroupPaused(seed);
     assertThat(run.toReadable.getMaxValue()).as("the wait until readable").isLessThan(5_000);
     assertThat(run.standstillMillis).isLessThan(2_000);
-  }
-
-  @Test
-  void fourPausedNodesOfOneGroupHoldTheWatermarkOnlyBriefly() {
-    for (long seed = 2; seed <= 4; seed++) {
-      assertThat(withFourOfAGroupPaused(seed).standstillMillis).isLessThan(2_000);
-    }
   }
 
   private static ScaleRun withFourOfAGroupPaused(long seed) {

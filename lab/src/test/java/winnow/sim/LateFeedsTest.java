@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.KnownBug;
 import winnow.cluster.ledger.Cluster;
@@ -13,10 +14,11 @@ class LateFeedsTest {
   private static final long PROMISED_MILLIS = 5_000;
   private static final long EVENT_MILLIS = 8_000;
 
-  private final ScaleRun run = new ScaleRun(1, 40, Map.of());
+  private ScaleRun run;
 
   @Test
   void feedsKeepUpInABurst() {
+    run = new ScaleRun(1, 40, Map.of());
     holdTheMainJob();
 
     run.burst(EVENT_MILLIS);
@@ -26,6 +28,22 @@ class LateFeedsTest {
 
   @Test
   void feedsKeepUpWhileTheLeadersZoneIsCutOff() {
+    assertThat(longestWaitWithoutTheLeadersZone(1)).isLessThan(PROMISED_MILLIS);
+  }
+
+  /** A seed's wait is that of its slowest machine, and moves by a second with any change. */
+  @Test
+  void theyHaveTimeToSpareWhicheverMachinesAreSlow() {
+    var waits =
+        LongStream.rangeClosed(2, 9)
+            .map(this::longestWaitWithoutTheLeadersZone)
+            .summaryStatistics();
+
+    assertThat(waits.getAverage()).as(waits.toString()).isLessThan(4_500);
+  }
+
+  private long longestWaitWithoutTheLeadersZone(long seed) {
+    run = new ScaleRun(seed, 40, Map.of());
     Cluster cluster = run.state().cluster();
     String lost = cluster.member(run.world.consensus().leader().id()).place().zone();
     List<SimNode> zone =
@@ -41,7 +59,7 @@ class LateFeedsTest {
     run.world.runFor(EVENT_MILLIS);
 
     run.world.runFor(PROMISED_MILLIS);
-    assertThat(run.toAcknowledge.getMaxValue()).isLessThan(PROMISED_MILLIS);
+    return run.toAcknowledge.getMaxValue();
   }
 
   private void holdTheMainJob() {

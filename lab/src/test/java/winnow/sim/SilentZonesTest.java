@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import winnow.base.host.Network;
 import winnow.cluster.ledger.Cluster;
+import winnow.verdict.round.Sequencer;
 
 /** The nodes of a large cluster go round a silent zone long before its leader marks that down. */
 class SilentZonesTest {
@@ -42,6 +44,20 @@ class SilentZonesTest {
     assertThat(run.state().cluster().missing()).isEmpty();
     assertThat(run.toAcknowledge.getMaxValue()).isLessThan(2_500);
     assertThat(run.failedWrites).isZero();
+  }
+
+  @Test
+  void callsToItFailOnceItIsFoundSilent() {
+    zone.forEach(run.world.wires()::isolate);
+    Network caller = networkOf(others.getFirst());
+    var calls =
+        zone.stream()
+            .map(node -> caller.call(node.id(), new Sequencer.AskHoldup(), 60_000))
+            .toList();
+
+    run.world.runFor(2_500);
+
+    assertThat(calls).allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
   @Test

@@ -72,6 +72,16 @@ public interface Network {
    */
   default void doubt(int node) {}
 
+  /** Whether that look is under way, and the zone has not answered its first knocks. */
+  default boolean mayBeCutOff(int node) {
+    return false;
+  }
+
+  /** Whether a suspect's whole zone is silent. Unlike one late answer, no overload explains it. */
+  default boolean isCutOff(int node) {
+    return false;
+  }
+
   /**
    * Whether a suspect has hung up or refused a link, as one whose process has ended does. A node
    * that is merely slow does neither.

@@ -69,7 +69,7 @@ public final class Overlay implements Network {
     this.routes = new Routes(new Rewired(host, this), ledger);
     this.loop = host.loop("overlay");
     this.silentZones = new SilentZones(host, ledger, loop);
-    this.chains = new Chains(host, this, handlers, loop, ledger.self());
+    this.chains = new Chains(host, this, routes, handlers, loop, ledger.self());
   }
 
   /** The same host, with the overlay as its network. */
@@ -100,7 +100,7 @@ public final class Overlay implements Network {
   @Override
   public <R> CompletableFuture<R> call(int node, Request<R> request, long timeoutMillis) {
     if (goesAsItIs(node, request)) {
-      return links.call(node, request, timeoutMillis);
+      return callNext(node, request, timeoutMillis);
     }
 
     return ask(NOBODY, pack(node, request), timeoutMillis)
@@ -148,8 +148,7 @@ public final class Overlay implements Network {
     int hop = nextHop(last, packet);
     // The next hop gives up first, so that it is not blamed for another's silence.
     Ask onward = new Ask(packet.onward(), timeoutMillis - timeoutMillis / 8);
-    return links
-        .call(hop, onward, timeoutMillis)
+    return callNext(hop, onward, timeoutMillis)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -157,6 +156,14 @@ public final class Overlay implements Network {
                 loop.after(FAILED_WAY_MILLIS, () -> failures.remove(hop));
               }
             });
+  }
+
+  private <R> CompletableFuture<R> callNext(int hop, Request<R> request, long timeoutMillis) {
+    CompletableFuture<R> answer = links.call(hop, request, timeoutMillis);
+    if (!routes.isDirect()) {
+      silentZones.watch(hop, answer);
+    }
+    return answer;
   }
 
   private int nextHop(int last, Packet packet) {
@@ -196,6 +203,16 @@ public final class Overlay implements Network {
   @Override
   public void doubt(int node) {
     silentZones.doubt(node);
+  }
+
+  @Override
+  public boolean mayBeCutOff(int node) {
+    return silentZones.mayInclude(node);
+  }
+
+  @Override
+  public boolean isCutOff(int node) {
+    return silentZones.include(node);
   }
 
   @Override

@@ -44,6 +44,11 @@ public final class Routes {
     return seating().size() <= directMembers;
   }
 
+  /** Whether more members are down than chance would explain, as when a zone is lost. */
+  public static boolean hasOutage(Cluster cluster) {
+    return cluster.missing().size() > cluster.tolerance();
+  }
+
   /** A hint, from the ledger and this node's own links. */
   public static boolean seemsUp(Cluster cluster, Network network, int node) {
     return cluster.isUp(node) && !network.suspects(node);
@@ -145,7 +150,10 @@ public final class Routes {
         || seemsPrompt(now.at(now.rowOf(from), now.columnOf(destination)));
   }
 
-  /** For each column, the corner that would stand in if the present one were lost with its zone. */
+  /**
+   * For each column, the corner that would stand in if the present one were lost with its zone.
+   * Where nobody is spared, that one may become the leader just then, so the next is named too.
+   */
   List<Integer> standInCorners() {
     Seating now = seating();
     List<Integer> standIns = new ArrayList<>();
@@ -153,7 +161,7 @@ public final class Routes {
       int present = cornerTo(now.at(0, column));
       cornersTo(now.at(0, column))
           .filter(corner -> !now.shareZone(corner, present))
-          .limit(1)
+          .limit(now.size() < Seating.SPARING_MEMBERS ? 2 : 1)
           .filter(corner -> corner != ledger.self() && !now.areNeighbours(ledger.self(), corner))
           .forEach(standIns::add);
     }

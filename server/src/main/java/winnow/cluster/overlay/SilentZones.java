@@ -2,10 +2,13 @@ package winnow.cluster.overlay;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +17,8 @@ import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Message;
 import winnow.base.host.Patience;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 import winnow.base.wire.ClusterLevel;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
@@ -61,8 +66,17 @@ final class SilentZones {
   private final Patience patience;
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
 
+  private final Set<String> late = ConcurrentHashMap.newKeySet();
+
   /** Those that are being asked, or just were. */
   private final Set<String> doubted = ConcurrentHashMap.newKeySet();
+
+  /** When a neighbour last found each zone silent. */
+  private final Map<String, Long> hintedMillis = new ConcurrentHashMap<>();
+
+  /** The calls that await an answer, each with the node that was called. */
+  private final Map<CompletableFuture<?>, Integer> open =
+      Collections.synchronizedMap(new LinkedHashMap<>());
 
   SilentZones(Host host, Ledger ledger, Loop loop) {
     this.host = host;
@@ -73,12 +87,17 @@ final class SilentZones {
   }
 
   void start() {
-    host.network().listen(Hint.class, Runnable::run, (_, hint) -> doubt(hint.node));
+    host.network().listen(Hint.class, Runnable::run, (_, hint) -> takeHint(hint));
   }
 
   /** Whether a node is in such a zone. Safe from any thread. */
   boolean include(int node) {
     return !silent.isEmpty() && silent.contains(zoneOf(node));
+  }
+
+  /** Whether a node's zone has left the first knocks unanswered. Safe from any thread. */
+  boolean mayInclude(int node) {
+    return !late.isEmpty() && late.contains(zoneOf(node));
   }
 
   /** Looks into the zone of a node that is late with an answer. Safe from any thread. */
@@ -87,6 +106,36 @@ final class SilentZones {
     if (!routes.isDirect() && !zone.equals(zoneOf(ledger.self())) && doubted.add(zone)) {
       loop.execute(() -> new Inquiry(zone).start());
     }
+  }
+
+  /**
+   * Has a call fail if its node's zone turns out to be silent, so that its caller can ask another.
+   * Safe from any thread.
+   */
+  void watch(int node, CompletableFuture<?> answer) {
+    open.put(answer, node);
+    var _ = answer.whenComplete((_, _) -> open.remove(answer));
+  }
+
+  private static WinnowException silence(int node) {
+    return new WinnowException(SqlState.UNAVAILABLE, "the zone of node " + node + " is silent");
+  }
+
+  private void failCalls() {
+    List<Map.Entry<CompletableFuture<?>, Integer>> lost;
+    synchronized (open) {
+      lost =
+          open.entrySet().stream()
+              .filter(call -> include(call.getValue()))
+              .map(Map.Entry::copyOf)
+              .toList();
+    }
+    lost.forEach(call -> call.getKey().completeExceptionally(silence(call.getValue())));
+  }
+
+  private void takeHint(Hint hint) {
+    hintedMillis.put(zoneOf(hint.node), host.nowMillis());
+    doubt(hint.node);
   }
 
   private String zoneOf(int node) {
@@ -131,19 +180,28 @@ final class SilentZones {
         return;
       }
       inside.subList(0, FIRST_ASKED).forEach(this::knockInside);
-      loop.after(patience.millis(FIRST_KNOCKS_MILLIS), this::askAll);
+      loop.after(patience.forSize(FIRST_KNOCKS_MILLIS), this::askAll);
     }
 
     private void askAll() {
       if (ended) {
         return;
       }
+      late.add(zone);
       askedMillis = patience.awakeMillis();
       inside.subList(FIRST_ASKED, inside.size()).forEach(this::knockInside);
       for (int node : outside) {
         knock(node, () -> answers.add(waitedMillis()));
       }
-      loop.after(patience.millis(ANSWER_MILLIS), this::weigh);
+      loop.after(LOOK_MILLIS, this::weigh);
+    }
+
+    /** A neighbour that has waited the whole time spares this node most of it. */
+    private long limitMillis(long usualMillis) {
+      Long hinted = hintedMillis.get(zone);
+      return hinted != null && host.nowMillis() - hinted < GIVE_UP_MILLIS
+          ? patience.forSize(FIRST_KNOCKS_MILLIS) + usualMillis
+          : patience.millis(ANSWER_MILLIS) + TIMES_THE_OTHERS * usualMillis;
     }
 
     private void weigh() {
@@ -152,14 +210,13 @@ final class SilentZones {
         return;
       } else if (answers.size() <= most && waitedMillis() > GIVE_UP_MILLIS) {
         end();
-      } else if (answers.size() <= most
-          || waitedMillis()
-              < patience.millis(ANSWER_MILLIS) + TIMES_THE_OTHERS * answers.get(most)) {
+      } else if (answers.size() <= most || waitedMillis() < limitMillis(answers.get(most))) {
         loop.after(LOOK_MILLIS, this::weigh);
       } else {
         LOG.info("No neighbour in zone {} answers, so this node goes round it", zone);
         silent.add(zone);
         tellNeighbours();
+        failCalls();
         loop.after(KNOCK_AGAIN_MILLIS, () -> awaitEnd(0));
       }
     }
@@ -167,7 +224,7 @@ final class SilentZones {
     private void tellNeighbours() {
       if (ClusterLevel.current() >= HINT_LEVEL) {
         routes.neighbours().stream()
-            .filter(node -> !include(node))
+            .filter(node -> !include(node) && routes.isNeighbour(node))
             .forEach(node -> host.network().send(node, new Hint(inside.getFirst())));
       }
     }
@@ -175,6 +232,7 @@ final class SilentZones {
     private void awaitEnd(int turn) {
       Cluster cluster = ledger.state().cluster();
       List<Integer> up = inside.stream().filter(cluster::isUp).toList();
+      failCalls();
       if (ended || up.isEmpty()) {
         end();
       } else {
@@ -200,6 +258,7 @@ final class SilentZones {
       if (!ended) {
         ended = true;
         silent.remove(zone);
+        late.remove(zone);
         loop.after(REST_MILLIS, () -> doubted.remove(zone));
       }
     }

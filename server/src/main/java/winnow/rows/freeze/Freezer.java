@@ -42,6 +42,7 @@ public final class Freezer {
   private static final long ASK_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 250;
   private static final long OUTAGE_REST_MILLIS = 8_000;
+  private static final long NO_OUTAGE = Long.MIN_VALUE / 2;
   private static final int MAX_DOUBLINGS = 5;
   private static final int MAX_SPREADING = 16;
   private static final int FAILURES_BEFORE_AVOIDING = 2;
@@ -74,6 +75,10 @@ public final class Freezer {
 
   private final TreeSet<Long> toSpread = new TreeSet<>();
   private HolderPlacement placement;
+
+  /** When the present outage began. */
+  private long outageMillis = NO_OUTAGE;
+
   private int building;
   private int spreading;
 
@@ -124,6 +129,11 @@ public final class Freezer {
   private void look() {
     LedgerState state = ledger.state();
     placement = placement.of(state.cluster());
+    if (!Routes.hasOutage(state.cluster())) {
+      outageMillis = NO_OUTAGE;
+    } else if (outageMillis == NO_OUTAGE) {
+      outageMillis = host.nowMillis();
+    }
     jobs.keySet().removeIf(id -> !state.extents().unfrozen().containsKey(id));
     for (Extent extent : state.extents().unfrozen().values()) {
       if (extent.closed() && !toBuild.contains(extent.id()) && !toSpread.contains(extent.id())) {
@@ -159,7 +169,7 @@ public final class Freezer {
       return;
     }
     Job job = jobs.computeIfAbsent(id, _ -> new Job(host.nowMillis()));
-    if (job.busy || host.nowMillis() < job.notBeforeMillis + restMillis(state, extent)) {
+    if (job.busy || host.nowMillis() < dueMillis(state, extent, job)) {
       return;
     }
     if (!isUsable(extent, ledger.self())
@@ -189,14 +199,19 @@ public final class Freezer {
 
   /**
    * A lost zone closes every open extent at once, and each segment then needs new holders. That
-   * waits until the feeds have caught up, and is spread over as long again.
+   * waits until the feeds have caught up, and is spread over as long again. So do the extents that
+   * they fill meanwhile.
    */
-  private long restMillis(LedgerState state, Extent extent) {
+  private long dueMillis(LedgerState state, Extent extent, Job job) {
+    if (!host.patience().isLargeCluster()) {
+      return job.notBeforeMillis;
+    }
     boolean cutShort =
-        host.patience().isLargeCluster()
-            && !extent.holders().stream()
-                .allMatch(id -> Routes.seemsUp(state.cluster(), host.network(), id));
-    return cutShort ? OUTAGE_REST_MILLIS + Math.floorMod(scattered(extent), OUTAGE_REST_MILLIS) : 0;
+        !extent.holders().stream()
+            .allMatch(id -> Routes.seemsUp(state.cluster(), host.network(), id));
+    long restMillis = OUTAGE_REST_MILLIS + Math.floorMod(scattered(extent), OUTAGE_REST_MILLIS);
+    return Math.max(
+        job.notBeforeMillis, (cutShort ? job.notBeforeMillis : outageMillis) + restMillis);
   }
 
   private static int scattered(Extent extent) {

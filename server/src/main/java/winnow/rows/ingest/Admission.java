@@ -56,6 +56,10 @@ final class Admission {
   private long lentCost;
   private long window;
   private long shownWindow = LEAST_SHOWN_WINDOW;
+
+  /** What was admitted before then says nothing about the window since. */
+  private long narrowedMillis = Long.MIN_VALUE;
+
   private boolean startsNarrow;
   private long period;
   private long floodedUntilMillis = Long.MIN_VALUE;
@@ -158,8 +162,18 @@ final class Admission {
     long inTime = write.costUnderWay() * AIM_MILLIS / millis;
     boolean late = millis > AIM_MILLIS;
     window = adjusted(window, LEAST_WINDOW, maxWindow, inTime, late);
-    shownWindow =
-        adjusted(shownWindow, LEAST_SHOWN_WINDOW, MOST_WIDENING * maxWindow, inTime, late);
+    long shown;
+    if (!late) {
+      // The window widens once a round, so after a long round it must do so by more.
+      shown = inTime * Math.clamp(waitedMillis, AIM_MILLIS, 2 * AIM_MILLIS) / AIM_MILLIS;
+    } else if (write.admittedMillis() < narrowedMillis) {
+      return;
+    } else {
+      // One long wait may be a fault's, and the feeds then need the window to catch up.
+      shown = Math.max(inTime, Math.min(shownWindow, admittedCost) / 2);
+      narrowedMillis = nowMillis;
+    }
+    shownWindow = adjusted(shownWindow, LEAST_SHOWN_WINDOW, MOST_WIDENING * maxWindow, shown, late);
   }
 
   private static long adjusted(long current, long least, long most, long inTime, boolean late) {

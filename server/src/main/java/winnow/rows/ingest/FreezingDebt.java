@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.overlay.Routes;
+import winnow.verdict.round.credit.Pace;
 
 /**
  * How far freezing has fallen behind on one node. Reports scan unfrozen rows one by one, so feeds
@@ -12,6 +14,9 @@ import winnow.cluster.ledger.LedgerState;
 final class FreezingDebt {
   private static final long LOOK_MILLIS = 200;
   static final long OVERDUE_MILLIS = 1_500;
+
+  /** Freezing rests for up to 16 s when an outage begins, so that the feeds can catch up. */
+  private static final long OUTAGE_OVERDUE_MILLIS = 18_000;
 
   /** An extent that has waited this long is held up by a fault, which fewer rows would not mend. */
   static final long STUCK_MILLIS = 30_000;
@@ -59,10 +64,12 @@ final class FreezingDebt {
       }
     }
     closedMillis = written;
+    boolean outage = Pace.isLarge(state.cluster()) && Routes.hasOutage(state.cluster());
+    long overdueMillis = outage ? OUTAGE_OVERDUE_MILLIS : OVERDUE_MILLIS;
     overdue =
         written.values().stream()
             .map(since -> nowMillis - since)
-            .anyMatch(age -> age >= OVERDUE_MILLIS && age < STUCK_MILLIS);
+            .anyMatch(age -> age >= overdueMillis && age < STUCK_MILLIS);
     mayGrow = heldRows < MOST_ROWS && state.order().numbered() > numbered;
     numbered = state.order().numbered();
   }

@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Host;
+import winnow.base.host.Network;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.Ledger;
@@ -258,7 +259,17 @@ final class HolderChoice {
   }
 
   private boolean trusts(int holder) {
-    return reaches(holder) && !shuns(holder) && !ledger.state().cluster().lags(holder);
+    return reaches(holder)
+        && !shuns(holder)
+        && !ledger.state().cluster().lags(holder)
+        && !mayFailToo(holder);
+  }
+
+  /** One holder's stand-in is as a rule of the same zone, and would cost a second failover. */
+  private boolean mayFailToo(int holder) {
+    Network network = host.network();
+    return network.mayBeCutOff(holder)
+        && shunned.keySet().stream().anyMatch(other -> shuns(other) && network.mayBeCutOff(other));
   }
 
   private boolean reaches(int holder) {

@@ -41,8 +41,10 @@ public final class HolderLinks {
     int self = ledger.self();
     List<Integer> usual = placement.forWriter(self, routes::seemsUp);
     Set<Integer> holders = new TreeSet<>(usual);
+    // While a zone is lost, links for the loss of another would only hold up the feeds.
+    boolean outage = Routes.hasOutage(seating.cluster());
     for (int lost : usual) {
-      if (!seating.shareZone(self, lost)) {
+      if (!outage && !seating.shareZone(self, lost)) {
         holders.addAll(
             placement.forWriter(
                 self, node -> routes.seemsUp(node) && !seating.shareZone(node, lost)));

@@ -27,6 +27,9 @@ final class OpenExtent implements Replication.Listener {
   private static final long RETRY_MILLIS = 100;
   private static final long FAST_MILLIS = 60_000;
 
+  /** In a large cluster, rows that have waited this long may make an extent twice as long. */
+  private static final long BEHIND_MILLIS = 1_000;
+
   private static final class Placed {
     final StatementPiece piece;
     final int endRow;
@@ -52,6 +55,7 @@ final class OpenExtent implements Replication.Listener {
   private final Replication replication;
   private final Deque<Placed> unnumbered = new ArrayDeque<>();
   private long firstRowMillis;
+  private long lastWaitMillis;
   private long bytes;
   private int columns;
   private int rows;
@@ -122,6 +126,14 @@ final class OpenExtent implements Replication.Listener {
     return awaitsNumbers() && unnumbered.getFirst().piece.isAtomicWrite();
   }
 
+  /**
+   * How long its oldest unnumbered rows have been under way, or the last numbered ones were. Not
+   * while idle.
+   */
+  long numberingMillis() {
+    return Math.max(lastWaitMillis, context.host().nowMillis() - unnumbered.getFirst().sentMillis);
+  }
+
   boolean hasRefused() {
     return unnumbered.stream().anyMatch(placed -> placed.piece.hasRefused());
   }
@@ -142,10 +154,14 @@ final class OpenExtent implements Replication.Listener {
 
   /** How near it is to its nearest limit; 1 or more when it is full. */
   double fullness() {
+    return fullness(context.limits().rows());
+  }
+
+  private double fullness(long mostRows) {
     Limits limits = context.limits();
     double age = rows == 0 ? 0 : context.host().nowMillis() - firstRowMillis;
     return Math.max(
-        Math.max((double) rows / limits.rows(), (double) bytes / limits.bytes()),
+        Math.max((double) rows / mostRows, (double) bytes / limits.bytes()),
         Math.max(roundsShare, age / limits.ageMillisAt(rows)));
   }
 
@@ -157,7 +173,21 @@ final class OpenExtent implements Replication.Listener {
   }
 
   boolean takes(StatementPiece piece) {
-    return !closing && (rows == 0 || (piece.columns() == columns && fullness() < 1));
+    return !closing && (rows == 0 || (piece.columns() == columns && fullness(mostRows(piece)) < 1));
+  }
+
+  /**
+   * A feed's rows go to the next extent only once those in this one are numbered. So where rounds
+   * are slow, a feed that is behind would get one extent through in each, and never catch up.
+   */
+  private long mostRows(StatementPiece next) {
+    boolean behind =
+        context.host().patience().isLargeCluster() && waitedMillis(next) >= BEHIND_MILLIS;
+    return (long) context.limits().rows() * (behind ? 2 : 1);
+  }
+
+  private long waitedMillis(StatementPiece piece) {
+    return context.host().nowMillis() - piece.parts().getFirst().write().arrivalMillis();
   }
 
   /** Sends pieces from the head of the queue until it is full, or one has rows of a barred feed. */
@@ -168,8 +198,7 @@ final class OpenExtent implements Replication.Listener {
     boolean allSmall = true;
     while (!queue.isEmpty() && takes(queue.getFirst()) && !queue.getFirst().isFromAny(barred)) {
       StatementPiece piece = queue.removeFirst();
-      long waited = context.host().nowMillis() - piece.parts().getFirst().write().arrivalMillis();
-      context.waits().queued().record(waited, MILLISECONDS);
+      context.waits().queued().record(waitedMillis(piece), MILLISECONDS);
       if (rows == 0) {
         firstRowMillis = context.host().nowMillis();
         columns = piece.columns();
@@ -333,10 +362,8 @@ final class OpenExtent implements Replication.Listener {
     }
     while (!unnumbered.isEmpty() && unnumbered.getFirst().endRow <= length) {
       Placed placed = unnumbered.removeFirst();
-      context
-          .waits()
-          .numbered()
-          .record(context.host().nowMillis() - placed.sentMillis, MILLISECONDS);
+      lastWaitMillis = context.host().nowMillis() - placed.sentMillis;
+      context.waits().numbered().record(lastWaitMillis, MILLISECONDS);
       int end = placed.endRow - placed.piece.rows();
       for (WritePart part : placed.piece.parts()) {
         end += part.rows();

@@ -53,6 +53,7 @@ final class Replication {
     long firstStoredMillis;
     long lastStoredMillis;
     int copies;
+    List<CompletableFuture<Append.Stored>> answers = List.of();
 
     Sent(Append append, long bytes, int endRow, long sentMillis, boolean small) {
       this.small = small;
@@ -166,15 +167,17 @@ final class Replication {
     countSelf();
     var answers =
         context.host().network().callAll(holders, sent.append, burstBytes, timeoutMillis());
+    sent.answers = answers;
     AtomicInteger awaited = new AtomicInteger(links.size());
     for (int i = 0; i < links.size(); i++) {
       await(links.get(i), sent, answers.get(i), awaited);
     }
   }
 
-  /** Ignores all further answers. */
+  /** Ignores all further answers, and lets the network know that they are not wanted. */
   void stop() {
     stopped = true;
+    pending.forEach(sent -> sent.answers.forEach(answer -> answer.cancel(false)));
     pending.clear();
     countSelf();
   }
@@ -205,10 +208,10 @@ final class Replication {
       long patience = link.patienceFactor * context.holders().patienceMillis();
       long silence = Math.min(lag, now() - link.progressMillis);
       boolean stuck = fewBehind && silence > patience;
-      boolean slow = stuck || lag > MAX_LAG_IN_PATIENCES * patience || wasSilent(link, silence);
+      boolean farBehind = lag > MAX_LAG_IN_PATIENCES * patience;
       if (isLargeCluster()
-          ? (stuck && standsOut(oldest, silence)) || (slow && seemsDead(link, silence))
-          : slow) {
+          ? (stuck && standsOut(oldest, silence)) || (farBehind && seemsDead(link, silence))
+          : stuck || farBehind || wasSilent(link, silence)) {
         blame(link.holder, "it is " + lag + " ms behind");
       } else if (!isLargeCluster() && !context.deadlines().isCrowded()) {
         repeatIfLost(link, silence);
@@ -220,9 +223,12 @@ final class Replication {
   private void blameSilent(Sent oldest) {
     List<Integer> silent = context.holders().silent().among(holders, oldest.sentMillis);
     for (Link link : links) {
-      if (silent.contains(link.holder)
-          && link.patienceFactor == 1
-          && link.durableRows < oldest.endRow
+      if (link.patienceFactor > 1 || link.durableRows >= oldest.endRow) {
+        continue;
+      }
+      if (context.host().network().isCutOff(link.holder)) {
+        blame(link.holder, "its zone is silent");
+      } else if (silent.contains(link.holder)
           && now() - link.progressMillis > context.holders().patienceMillis()) {
         blame(link.holder, "it answers no knock, and the other holders do");
       }

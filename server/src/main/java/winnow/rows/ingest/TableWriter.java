@@ -25,6 +25,7 @@ final class TableWriter {
   private static final long PROMPT_COST = 1 << 20;
   private static final double OPEN_AHEAD_AT = 0.5;
   private static final int SMALL_CLUSTER = 8;
+  private static final long LONGEST_GAP_MILLIS = 400;
   static final String TOO_FEW = "too few nodes can store them";
   static final String NOT_NUMBERING = "the ledger is not numbering rows";
 
@@ -260,13 +261,22 @@ final class TableWriter {
     if (extent.isIdle() || !Pace.isLarge(context.admitted().state().cluster())) {
       return false;
     }
-    double stretch = Math.sqrt((double) context.holders().activeMembers() / SMALL_CLUSTER);
-    long wait = sentMillis + (long) (context.limits().lingerMillis() * stretch) - now();
+    long wait = sentMillis + gapMillis(extent) - now();
     if (wait > 0 && !lingering) {
       lingering = true;
       context.loop().after(wait, this::endLinger);
     }
     return wait > 0;
+  }
+
+  /** Rounds that are late show that cores are short, and each append costs five nodes' time. */
+  private long gapMillis(OpenExtent extent) {
+    double stretch = Math.sqrt((double) context.holders().activeMembers() / SMALL_CLUSTER);
+    Pace pace = Pace.of(context.admitted().state().cluster(), context.host().settings());
+    long lateMillis = extent.numberingMillis() - pace.mostMillis();
+    return Math.max(
+        (long) (context.limits().lingerMillis() * stretch),
+        Math.min(LONGEST_GAP_MILLIS, lateMillis / 2));
   }
 
   private void endLinger() {

@@ -69,12 +69,28 @@ class AdmissionTest {
     for (int burst = 0; burst < 6; burst++) {
       admitted.add(admitBurst(large, burst * 60_000L, 3_000, 100, false));
     }
-    assertThat(admitted).containsExactly(1, 2, 4, 8, 16, 20);
+    assertThat(admitted).containsExactly(1, 4, 16, 20, 20, 20);
 
     admitBurst(large, 400_000, 3_000, 2_000, false);
-    assertThat(admitBurst(large, 500_000, 3_000, 100, false)).isLessThan(10);
-    admitBurst(large, 600_000, 3_000, 100, true);
-    assertThat(admitBurst(large, 700_000, 3_000, 100, true)).isEqualTo(1);
+    assertThat(admitBurst(large, 500_000, 3_000, 2_000, false)).isLessThanOrEqualTo(10);
+    admitted.clear();
+    for (int burst = 10; burst < 13; burst++) {
+      admitted.add(admitBurst(large, burst * 60_000L, 3_000, 100, true));
+    }
+    assertThat(admitted).containsExactly(5, 2, 1);
+  }
+
+  @Test
+  void oneStandstillLeavesALargeClustersWriterHalfOfWhatItHadUnderWay() {
+    Admission large = new Admission(48 << 20);
+    large.startNarrow(true);
+    for (int burst = 0; burst < 6; burst++) {
+      admitBurst(large, burst * 1_000L, 400, 100, false);
+    }
+
+    assertThat(admitBurst(large, 10_000, 8_000, 100, true)).isEqualTo(20);
+
+    assertThat(admitBurst(large, 18_000, 400, 100, false)).isEqualTo(10);
   }
 
   @Test
