@@ -39,7 +39,7 @@ Now it knocks at all holders of a late append, and compares their answers. With 
 
 **Before the marks,** everyone met the zone's nodes one by one. On the 60 machines, writers left one holder after 0.7 s, and the rule for zones gave them another of the same zone.
 A node now looks at a whole zone once one of its nodes is late, and tells its neighbours. With the model's late marks, the first, second and fourth seed went from 5.6, 4.6 and 4.7 s to 4.2, 3.9 and 3.6.
-That is what `LateFeedsTest` needed. **It has little to spare, and other seeds still miss:** of nine, five took 5.8 to 8.8 s. They were not traced. In one that was, earlier, the heaviest feed's node was behind before the cut.
+That is what `LateFeedsTest` needed. It had little to spare, and of nine other seeds, five took 5.8 to 8.8 s. [They were traced later](catching-up-after-a-lost-zone.md). In one that was, earlier, the heaviest feed's node was behind before the cut.
 Real marks come sooner than the model's, so real nodes gain less, except where a zone has under ten nodes or the leader is late.
 Of the 34 real nodes, cold and on crowded cores, the first found a cut zone silent after 1.0 s and the last after 2.2, and the mark came after 1.6. None found a zone silent that was not.
 
