@@ -87,6 +87,23 @@ class HiddenRowsTest {
     assertThat(outcome("SELECT id FROM computed WHERE n = 1")).isEqualTo("[2]");
   }
 
+  /** The aggregate can fail, so conditions on the key are tested before it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE member = 'me' GROUP BY 1",
+        "WHERE member LIKE 'm%' GROUP BY 1 ORDER BY 2",
+        "JOIN allowed USING (member) GROUP BY 1",
+        "WHERE NOT EXISTS (SELECT FROM weights w WHERE w.n = 3 AND w.k <= deals.k) GROUP BY 1",
+        "GROUP BY 1 HAVING min(member) = 'me'"
+      })
+  void aConditionOnAViewsKeyMeetsNoHiddenKey(String clauses) throws SQLException {
+    share("SELECT ref, max(6 / k) FROM deals " + clauses);
+    for (Connection reader : List.of(db, member)) {
+      assertThat(rows(reader, "SELECT * FROM mine WHERE ref::int = 2")).containsExactly("2|3");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Kind;
 import winnow.base.row.Type;
 import winnow.query.exec.Typing;
@@ -109,6 +110,26 @@ public final class Leakproof {
           });
     }
     return variables;
+  }
+
+  /**
+   * A view that shows all its groups hides none of their keys, so any condition on those may be
+   * tested on the rows that it groups. That matters if its aggregates can fail on a row of another
+   * group. This is such a view with a fence right below its groups, and null for any other.
+   */
+  static @Nullable Rel fencedBelowGroups(Rel view) {
+    if (view instanceof Rel.Aggregate groups) {
+      boolean suits =
+          groups.exprs().stream().anyMatch(Failures::areRaisedByRows)
+              && groups.keys().stream().noneMatch(key -> key.value().type().equalsMayDiffer());
+      return suits ? groups.map(rows -> new Rel.Fence(rows, false), expr -> expr) : null;
+    }
+    boolean keepsRows =
+        view instanceof Rel.Extend
+            || view instanceof Rel.Sort
+            || (view instanceof Rel.Fence fence && !fence.sealed());
+    Rel below = keepsRows ? fencedBelowGroups(view.inputs().getFirst()) : null;
+    return below == null ? null : view.map(_ -> below, expr -> expr);
   }
 
   /** A constant that fails would otherwise tell whether some row got as far as needing it. */

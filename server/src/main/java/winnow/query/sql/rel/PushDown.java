@@ -71,7 +71,15 @@ public final class PushDown {
                 remove(
                     rest,
                     term -> Leakproof.revealsNothing(term) && !Exprs.readsAny(term, fallible));
-            yield into(fence, Expr.map(safe, Leakproof::withConstantsFirst));
+            List<Expr> entering = Expr.map(safe, Leakproof::withConstantsFirst);
+            Rel groups = rest.isEmpty() ? null : Leakproof.fencedBelowGroups(fence.input());
+            if (groups == null) {
+              yield into(fence, entering);
+            }
+            // One that can fail must not pass another, which may be its guard.
+            List<Expr> more =
+                remove(rest, term -> conditions.size() == 1 || !Failures.arePossible(term));
+            yield into(new Rel.Fence(groups, false), Rel.concat(entering, more));
           }
           case Rel.Extend extend ->
               into(extend, inline(rest, Exprs.values(extend.defs()), _ -> true));
