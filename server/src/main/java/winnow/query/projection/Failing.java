@@ -8,8 +8,15 @@ final class Failing {
   private static final long FIRST_RETRY_MILLIS = 500;
   private static final long LAST_RETRY_MILLIS = 300_000;
 
+  /** Failures are forgotten after so long without one. */
+  private static final long MOST_CARRIED_MILLIS = 120_000;
+
   private @Nullable SqlState error;
-  private long firstMillis;
+
+  /** When it began to fail or to succeed, and its {@link #netMillis} then. */
+  private long changedMillis;
+
+  private long carriedMillis;
   private long lastMillis;
   private long retryMillis;
 
@@ -19,13 +26,20 @@ final class Failing {
   }
 
   void note(SqlState state, long nowMillis) {
-    firstMillis = error == null ? nowMillis : firstMillis;
+    if (error == null) {
+      carriedMillis = Math.max(0, carriedMillis - (nowMillis - changedMillis));
+      changedMillis = nowMillis;
+    }
     error = state;
     lastMillis = nowMillis;
     retryMillis = Math.clamp(retryMillis + retryMillis / 4, FIRST_RETRY_MILLIS, LAST_RETRY_MILLIS);
   }
 
-  void clear() {
+  void clear(long nowMillis) {
+    if (error != null) {
+      carriedMillis = Math.min(MOST_CARRIED_MILLIS, netMillis(nowMillis));
+      changedMillis = nowMillis;
+    }
     error = null;
     retryMillis = 0;
   }
@@ -41,6 +55,11 @@ final class Failing {
 
   /** For how long nothing has succeeded. */
   long millis(long nowMillis) {
-    return error == null ? 0 : nowMillis - firstMillis;
+    return error == null ? 0 : nowMillis - changedMillis;
+  }
+
+  /** For how much longer it has lately failed than succeeded, or 0 if it succeeds just now. */
+  long netMillis(long nowMillis) {
+    return error == null ? 0 : carriedMillis + millis(nowMillis);
   }
 }

@@ -205,6 +205,7 @@ final class GroupKeeping {
     }
     placed.clear();
     now.projections.values().stream().flatMap(List::stream).forEach(each -> place(each, state));
+    keeper.folder().noteStacks(placed.size());
     double share = (double) keeper.host().settings().getLong(Setting.LEARN_CPU_PERCENT) / 100;
     unread.allow(CHARGED_PART * share * keeper.host().cores());
     basis = now;
@@ -287,6 +288,7 @@ final class GroupKeeping {
         || slice.stack.isDropped()
         || copying.contains(slice)
         || unread.holdsBack(slice)
+        || slice.awaitsMerges()
         || (isNear && slice.isLive() && slice.error() == null)
         || !isDue(slice, state, rank)) {
       return;

@@ -39,6 +39,9 @@ public final class GroupMerge {
   /** More rows go through the sort that can spill. */
   private static final long SORTED_AT_ONCE_BYTES = 8 << 20;
 
+  /** A page has more only if its rows are wide, and then the same group may come from each run. */
+  private static final long MERGED_AT_ONCE_BYTES = 4 << 20;
+
   /** Finding and opening a block takes about as long as merging so many rows. */
   static final int ROWS_WORTH_A_PIECE = 32;
 
@@ -195,18 +198,23 @@ public final class GroupMerge {
       List<GroupRun> runs, BiConsumer<GroupRun, List<Batch>> rowsOf, int rowCost, int batchRows) {
     List<Batch> pieces = new ArrayList<>();
     List<GroupRun> fruitful = new ArrayList<>();
+    long bytes = 0;
+    long work = 0;
+    long mostBytes = MERGED_AT_ONCE_BYTES;
     for (GroupRun run : runs) {
+      if (bytes > mostBytes && fruitful.size() > 1) {
+        bytes = mergeInPlace(pieces, bytes);
+        mostBytes = Math.max(mostBytes, bytes + bytes / 2);
+      }
       int before = pieces.size();
       rowsOf.accept(run, pieces);
       if (pieces.size() > before) {
         fruitful.add(run);
       }
-    }
-    long bytes = 0;
-    long work = 0;
-    for (Batch piece : pieces) {
-      bytes += piece.sizeBytes();
-      work += ROWS_WORTH_A_PIECE + (long) rowCost * piece.rows();
+      for (Batch piece : pieces.subList(before, pieces.size())) {
+        bytes += piece.sizeBytes();
+        work += ROWS_WORTH_A_PIECE + (long) rowCost * piece.rows();
+      }
     }
     QueryTask.footprint().add(COPIES * bytes);
     for (int i = 0; fruitful.size() > 1 && i < fruitful.size(); i++) {
@@ -217,6 +225,16 @@ public final class GroupMerge {
       merged.replaceAll(layout::settled);
     }
     return merged;
+  }
+
+  /** Gives their new size. */
+  private long mergeInPlace(List<Batch> pieces, long bytes) {
+    Footprint footprint = QueryTask.footprint();
+    footprint.hold(() -> footprint.add(COPIES * bytes));
+    List<Batch> merged = merge(pieces, Integer.MAX_VALUE);
+    pieces.clear();
+    pieces.addAll(merged);
+    return merged.stream().mapToLong(Batch::sizeBytes).sum();
   }
 
   /** Rows that go into a run come in the size of its blocks, which spares them a copy. */

@@ -275,7 +275,7 @@ public final class GroupMessages {
    * @param watermark 0 until the view is made
    * @param error the SQLSTATE of the last step, if that failed. Its message could show a row.
    * @param cpuMicros what this process has spent on its runs, apart from reading them
-   * @param failingMillis for how long its steps or its merges have all failed
+   * @param failingMillis for how much longer its steps or merges have lately failed than succeeded
    */
   public record ViewCopy(
       long view,

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import winnow.base.host.HeapShare;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
-import winnow.base.host.MemoryPool;
 import winnow.base.host.Network;
 import winnow.base.host.Setting;
 import winnow.base.row.Effort;
@@ -79,8 +78,7 @@ public final class GroupServer {
       Supplier<Map<Long, List<Projections.Entry>>> projections,
       Supplier<Stream<GroupMessages.ViewCopy>> unplanned) {
     Loop loop = host.loop("keep");
-    RunFolder folder =
-        new RunFolder(host.disk(), new MemoryPool(HeapShare.KEPT_GROUPS.of(host)), host.room());
+    RunFolder folder = new RunFolder(host.disk(), HeapShare.KEPT_GROUPS.of(host), host.room());
     GroupServer server =
         new GroupServer(
             new Keeper(

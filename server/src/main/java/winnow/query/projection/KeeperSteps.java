@@ -47,7 +47,6 @@ final class KeeperSteps {
   private static final int SPREADS_PER_STEP = 8;
   private static final int BUILDS_AT_ONCE = 4;
   private static final int AWAITED_AT_ONCE = 8;
-  private static final long SMALL_MERGE_GROUPS = 1 << 15;
 
   /** Over more numbers than this and than its table has rows, {@code latest} is made anew. */
   private static final long MOST_AMENDED_NUMBERS = 1 << 24;
@@ -123,6 +122,7 @@ final class KeeperSteps {
           || slice.isReading
           || slice.sharedCount == SHARED_AT_ONCE
           || slice.isResting()
+          || slice.awaitsMerges()
           || (slice.splits.isFailing() && slice.isAdvancing())
           || !slice.isBehind(state)
           || (slice.isAdvancing() && slice.nextStart() == state.watermark())) {
@@ -291,7 +291,7 @@ final class KeeperSteps {
   /** The same, but only once the splitters have failed for as long as readers wait. */
   private void noteSplit(KeptSlice slice, SplitStep step, @Nullable Throwable failure) {
     if (failure == null) {
-      slice.splits.noteSuccess();
+      slice.splits.noteSuccess(keeper.nowMillis());
     } else if (!slice.splits.noteFailure(
         WinnowException.of(failure).state(),
         step.stretches(),
@@ -512,7 +512,8 @@ final class KeeperSteps {
       return;
     }
     slice.merging++;
-    boolean isSmall = due.groups() <= SMALL_MERGE_GROUPS;
+    boolean isSmall = due.groups() <= MergeChoice.SMALL_GROUPS;
+    slice.smallMerges += isSmall ? 1 : 0;
     var _ =
         keeper
             .work()
@@ -531,10 +532,14 @@ final class KeeperSteps {
                 (_, failure) -> {
                   due.close();
                   slice.merging--;
+                  slice.smallMerges -= isSmall ? 1 : 0;
                   if (failure == null) {
                     merge(slice);
                   } else if (!onlyFew) {
                     slice.noteMergeFailure(failure);
+                  }
+                  if (isSmall && slice.awaited().length > 0) {
+                    advance(false);
                   }
                 },
                 keeper.loop());

@@ -109,6 +109,9 @@ final class KeeperWork {
   private <T> T run(Job job, Function<Execution, T> work) {
     WorkKind kind = new WorkKind(Priority.of(job.bindings.settings()), job.sort.name().hashCode());
     Execution execution = workspace.open(job.bindings);
+    if (job.sort == Sort.BUILD || job.sort == Sort.MERGE) {
+      execution.scratch().markDeferrable();
+    }
     Runnable stop = execution.scratch()::stop;
     job.stop.add(stop);
     try (execution;

@@ -114,8 +114,10 @@ final class KeptSlice {
   /** Whether its last runs came from another keeper, which then merges them too. */
   boolean mirrors;
 
-  /** How many merges of it are under way. */
+  /** How many merges of it are under way, and how many of those are small. */
   int merging;
+
+  int smallMerges;
 
   /** Whether runs that another keeper has merged are on their way. */
   boolean fetchesMerged;
@@ -191,6 +193,11 @@ final class KeptSlice {
   /** Whether this node is computing its next runs. */
   boolean isAdvancing() {
     return stepsAlone || !sharedSteps.isDone();
+  }
+
+  /** With many slices, steps that outran the merges would fill the memory of all. */
+  boolean awaitsMerges() {
+    return smallMerges > 0 && keeper.folder().isOverShare(stack.size());
   }
 
   /** Where its next step starts, if those under way succeed. */
@@ -372,7 +379,7 @@ final class KeptSlice {
   }
 
   void noteSuccess() {
-    steps.clear();
+    steps.clear(keeper.nowMillis());
   }
 
   boolean isResting() {
@@ -388,7 +395,7 @@ final class KeptSlice {
     if (clog() != null) {
       steps.endRest();
     }
-    merges.clear();
+    merges.clear(keeper.nowMillis());
   }
 
   boolean areMergesResting() {
@@ -505,7 +512,7 @@ final class KeptSlice {
           error == null ? "" : error.code(),
           slice,
           cpuMicros.get(),
-          Math.max(steps.millis(keeper.nowMillis()), merges.millis(keeper.nowMillis())));
+          Math.max(steps.netMillis(keeper.nowMillis()), merges.netMillis(keeper.nowMillis())));
     }
   }
 }

@@ -27,17 +27,20 @@ final class MergeChoice {
   private static final long SHORT_NUMBERS = 64 << 20;
 
   /** So many groups are merged in no time, and in little memory. */
-  private static final int FEW_GROUPS = 2048;
+  static final int FEW_GROUPS = 2048;
+
+  /** So many are merged in a few milliseconds, and wait behind no larger merge. */
+  static final int SMALL_GROUPS = 1 << 15;
 
   private MergeChoice() {}
 
   /** The last of these neighbours, if there are several and they have few groups; else none. */
-  static List<GroupRun> few(List<GroupRun> runs, long stackNumbers) {
+  static List<GroupRun> few(List<GroupRun> runs, long stackNumbers, int mostGroups) {
     long to = runs.getLast().span().to();
     long groups = 0;
     int first = runs.size();
     while (first > 0
-        && (groups += runs.get(first - 1).groups()) <= FEW_GROUPS
+        && (groups += runs.get(first - 1).groups()) <= mostGroups
         && to - runs.get(first - 1).span().from() <= mostNumbers(stackNumbers)) {
       first--;
     }

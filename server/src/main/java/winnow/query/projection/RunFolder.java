@@ -49,18 +49,39 @@ public final class RunFolder {
 
   private static final int SMALL_RUNS_PART = 4;
 
+  /** Rows stay in memory only if they leave room for so many more runs of each stack. */
+  private static final int NEXT_RUNS = 2;
+
+  /** A stack needs so many runs to take a step and merge it, however little is in them. */
+  private static final int LEAST_RUNS = 3;
+
+  /** With those, the memory grows to so many times its share at most. */
+  private static final int MOST_SHARES = 3;
+
   private final Disk disk;
   private final DiskRoom room;
   private final MemoryPool memory;
+  private final long shareBytes;
   private final DiskClaim claim;
   private final AtomicLong serials;
   private final TopSearch tops;
   private final long topsBytes;
   private final ReplacedRuns replaced = new ReplacedRuns();
   private volatile boolean isCrowded;
+  private volatile int stacks;
 
   /** The memory is first for the runs' indexes, and then for their rows. */
   public RunFolder(Disk disk, MemoryPool memory, DiskRoom room) {
+    this(disk, memory, memory.capacityBytes(), room);
+  }
+
+  /** One whose memory grows a little with each stack. */
+  RunFolder(Disk disk, long shareBytes, DiskRoom room) {
+    this(disk, new MemoryPool(MOST_SHARES * shareBytes), shareBytes, room);
+  }
+
+  private RunFolder(Disk disk, MemoryPool memory, long shareBytes, DiskRoom room) {
+    this.shareBytes = shareBytes;
     this.disk = disk;
     this.room = room;
     this.memory = memory;
@@ -69,7 +90,7 @@ public final class RunFolder {
             DiskRoom.Use.QUERIES,
             () ->
                 new WinnowException(SqlState.DISK_FULL, "there is no room on disk for the groups"));
-    topsBytes = require(memory.claim(0), memory.capacityBytes() / TOPS_PART, true).heldBytes();
+    topsBytes = require(memory.claim(0), shareBytes / TOPS_PART, true).heldBytes();
     tops = new TopSearch(topsBytes);
     deleteAll(DRAFT);
     serials =
@@ -112,14 +133,29 @@ public final class RunFolder {
     return replaced;
   }
 
+  /** Says how many stacks it has, or is about to. */
+  void noteStacks(int count) {
+    stacks = count;
+  }
+
+  private long mostBytes() {
+    return Math.min(
+        memory.capacityBytes(), shareBytes + (long) LEAST_RUNS * LEAST_RUN_BYTES * stacks);
+  }
+
   /** Says how many runs its stacks have. */
   void noteRuns(long count) {
-    isCrowded = count * LEAST_RUN_BYTES > memory.capacityBytes() / SMALL_RUNS_PART;
+    isCrowded = count * LEAST_RUN_BYTES > shareBytes / SMALL_RUNS_PART;
   }
 
   /** Whether the mere number of runs threatens to fill the memory. */
   boolean isCrowded() {
     return isCrowded;
+  }
+
+  /** Whether a stack of so many runs takes more than its share of a crowded memory. */
+  boolean isOverShare(int runs) {
+    return isCrowded && (long) runs * stacks * LEAST_RUN_BYTES > mostBytes() / 2;
   }
 
   /** As last measured. */
@@ -196,7 +232,7 @@ public final class RunFolder {
       for (Batch block; (block = blocks.next()) != null; ) {
         held.add(block);
         bytes += block.sizeBytes();
-        if (bytes > memory.capacityBytes() / LARGEST_PART
+        if (bytes > shareBytes / LARGEST_PART
             || !(reserveSpare(claim, bytes)
                 || (bytes <= replacedBytes && reserveInPlaceOfParts(claim, bytes)))) {
           Batches all = Streams.concat(2, part -> part == 0 ? Batches.of(held) : blocks);
@@ -215,9 +251,14 @@ public final class RunFolder {
     }
   }
 
-  /** For what can be done without. It leaves an eighth of the memory to new indexes. */
+  /** For what a draft could hold. It leaves an eighth of the memory to new indexes at least. */
   private boolean reserveSpare(MemoryPool.Claim claim, long bytes) {
-    return reserve(claim, bytes, memory.capacityBytes() / 8 * 7, false);
+    long nextBytes =
+        bytes > LEAST_RUN_BYTES / 2 && hasRoomOnDisk()
+            ? (long) NEXT_RUNS * LEAST_RUN_BYTES * stacks
+            : 0;
+    long ceilingBytes = mostBytes() / 8 * 7 - nextBytes;
+    return topsBytes + bytes <= ceilingBytes && reserve(claim, bytes, ceilingBytes, false);
   }
 
   /**
@@ -225,7 +266,7 @@ public final class RunFolder {
    */
   private boolean reserveInPlaceOfParts(MemoryPool.Claim claim, long bytes) {
     return (bytes <= LEAST_RUN_BYTES || !hasRoomOnDisk())
-        && reserve(claim, bytes, Long.MAX_VALUE, true);
+        && reserve(claim, bytes, mostBytes(), true);
   }
 
   private boolean reserve(MemoryPool.Claim claim, long bytes, long ceilingBytes, boolean isNeeded) {
@@ -239,8 +280,7 @@ public final class RunFolder {
 
   /** The last sixteenth is for merges, which are how a full memory becomes free again. */
   private MemoryPool.Claim require(MemoryPool.Claim claim, long bytes, boolean isMerged) {
-    if (!reserve(
-        claim, bytes, isMerged ? Long.MAX_VALUE : memory.capacityBytes() / 16 * 15, true)) {
+    if (!reserve(claim, bytes, isMerged ? mostBytes() : mostBytes() / 16 * 15, true)) {
       throw new WinnowException(
           SqlState.OUT_OF_MEMORY, "this node has no memory left for the index of kept groups");
     }
@@ -328,7 +368,7 @@ public final class RunFolder {
     for (String path : pathsOf(name)) {
       DiskFile file = disk.open(path);
       try {
-        found.add(indexed(RunFile.open(path, file, memory.capacityBytes()), true, false));
+        found.add(indexed(RunFile.open(path, file, shareBytes), true, false));
       } catch (WinnowException | UncheckedIOException unusable) {
         LOG.warn("The groups in {} will be computed again: {}", path, unusable.getMessage());
         file.close();

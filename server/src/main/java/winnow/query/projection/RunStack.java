@@ -220,7 +220,10 @@ public final class RunStack {
       boolean isQuiet = folder.isCrowded() || nowMillis - grownMillis >= QUIET_MILLIS;
       List<GroupRun> due = onlyFew ? List.of() : MergeChoice.due(alike, numbers, isQuiet);
       if (due.isEmpty() && (folder.isCrowded() || !hasDisk)) {
-        due = MergeChoice.few(alike, numbers);
+        boolean isUrgent = hasDisk && folder.isOverShare(runs.size());
+        due =
+            MergeChoice.few(
+                alike, numbers, isUrgent ? MergeChoice.SMALL_GROUPS : MergeChoice.FEW_GROUPS);
       }
       if (!due.isEmpty()) {
         return new Merge(due, last.isDurable());

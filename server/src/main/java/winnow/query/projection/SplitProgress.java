@@ -32,8 +32,8 @@ final class SplitProgress {
     return failing.isResting(nowMillis);
   }
 
-  void noteSuccess() {
-    failing.clear();
+  void noteSuccess(long nowMillis) {
+    failing.clear(nowMillis);
     mostStretches = Math.min(MOST_STRETCHES, mostStretches + 1);
   }
 

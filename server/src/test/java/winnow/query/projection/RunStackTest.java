@@ -10,19 +10,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.base.host.DiskRoom;
+import winnow.base.host.LocalDisk;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.Type;
 import winnow.cluster.ledger.Bookmark;
 import winnow.query.exec.Typing;
+import winnow.query.exec.memory.QueryTask;
 import winnow.query.exec.vector.Streams;
 import winnow.query.plan.Expr;
 import winnow.query.plan.Plan;
 import winnow.query.projection.ModelledStack.Trade;
+import winnow.query.schedule.WorkKind;
 
 class RunStackTest {
   private static final long DAY = 20_000;
@@ -257,6 +262,56 @@ class RunStackTest {
       held.add(kept.run(1000, 1001, more(200), List.of()));
       assertThat(held.getLast().groups()).isPositive();
       held.forEach(GroupRun::release);
+    }
+  }
+
+  /** As many for its memory as 500 views on the smallest node. All step before any merges. */
+  @Test
+  void aSmallMemoryHoldsTheRunsOfManyStacks(@TempDir Path other) {
+    RunFolder folder = new RunFolder(new LocalDisk(other), 100 << 10, DiskRoom.unlimited());
+    List<RunStack> stacks =
+        IntStream.range(0, 40).mapToObj(at -> new RunStack(folder, "s" + at, List.of())).toList();
+    folder.noteStacks(stacks.size());
+    try (ModelledStack kept = open(1 << 20)) {
+      for (long step = 0; step < 12; step++) {
+        long nowMillis = 2000 * step;
+        List<Trade> added = more(step == 0 ? 4000 : 100);
+        GroupRun.Span span = new GroupRun.Span(step, step + 1, Bookmark.NONE);
+        for (RunStack stack : stacks) {
+          stack.add(folder.write("first", span, kept.merge.sort(kept.groups(added))), nowMillis);
+        }
+        folder.noteRuns(stacks.stream().mapToInt(RunStack::size).sum());
+        for (RunStack stack : stacks) {
+          for (RunStack.Merge next; (next = stack.beginMerge(nowMillis, step + 1)) != null; ) {
+            try (RunStack.Merge due = next) {
+              due.run(kept.merge);
+            }
+          }
+          assertThat(stack.size()).isLessThanOrEqualTo(2);
+        }
+      }
+      try (RunStack.Pinned all = stacks.getLast().pin(Long.MAX_VALUE)) {
+        assertHolds(kept, all.runs(), trades);
+      }
+      stacks.forEach(RunStack::drop);
+    }
+  }
+
+  @Test
+  void aWideGroupOfManyRunsIsMergedTwoAtATime() {
+    try (ModelledStack kept = open(1 << 20);
+        QueryTask task = new QueryTask(kept.execution.scratch(), WorkKind.OTHER, _ -> false)) {
+      Trade wide = new Trade(DAY, "a".repeat(3 << 20), 1, 1L);
+      for (long step = 0; step < 10; step++) {
+        trades.add(wide);
+        kept.stack.add(kept.run(step, step + 1, List.of(wide), List.of()), 0);
+      }
+      try (RunStack.Pinned all = kept.stack.pin(Long.MAX_VALUE)) {
+        Runnable merge = () -> Streams.drain(kept.merge.readAll(all.runs()), _ -> {});
+        assertThat(task.get(() -> QueryTask.footprint().measure(merge)))
+            .isBetween(6L << 20, 38L << 20);
+        assertHolds(kept, all.runs(), trades);
+      }
     }
   }
 

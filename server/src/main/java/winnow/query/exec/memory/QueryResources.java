@@ -43,6 +43,7 @@ public final class QueryResources {
   private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long MILLI_NANOS = 1_000_000;
+  private static final long YIELDING_WAIT_NANOS = 500 * MILLI_NANOS;
   private static final long LONGEST_REST_NANOS = 16 * MILLI_NANOS;
 
   final MemoryPool pool;
@@ -218,8 +219,12 @@ public final class QueryResources {
     return waiters.get() > 0;
   }
 
-  /** Tries again and again to take memory, while others free some. A cancel ends the wait. */
-  boolean await(BooleanSupplier take, boolean little) {
+  /**
+   * Tries again and again to take memory, while others free some. A cancel ends the wait.
+   *
+   * @param yields whether it soon gives up if another waits for a little
+   */
+  boolean await(BooleanSupplier take, boolean little, boolean yields) {
     starved.addAndGet(little ? 1 : 0);
     waiters.incrementAndGet();
     long start = System.nanoTime();
@@ -229,6 +234,10 @@ public final class QueryResources {
         Effort.check();
         if (take.getAsBoolean()) {
           return true;
+        } else if (yields
+            && starved.get() > (little ? 1 : 0)
+            && System.nanoTime() - start >= YIELDING_WAIT_NANOS) {
+          return false;
         }
       }
       return false;

@@ -298,7 +298,7 @@ public final class QueryTask extends Effort implements AutoCloseable {
   /** A huge row is copied more often than its reservation allows for, so each copy is checked. */
   @Override
   protected void findHeap(long bytes) {
-    if (!HeapRoom.admits(bytes) && !resources.await(() -> HeapRoom.admits(bytes), false)) {
+    if (!HeapRoom.admits(bytes) && !resources.await(() -> HeapRoom.admits(bytes), false, false)) {
       failure = HeapGuard.refusal();
       throw failure;
     }

@@ -155,7 +155,8 @@ public final class Reservation implements AutoCloseable {
     if (bytes > held.get()) {
       QueryTask.needRoomFor(owner.heldBytes.get() - held.get() + bytes);
     }
-    return take.getAsBoolean() || (waits && resources.await(take, !isBig(bytes)));
+    boolean yields = owner.isDeferrable() && isBig(owner.heldBytes.get());
+    return take.getAsBoolean() || (waits && resources.await(take, !isBig(bytes), yields));
   }
 
   private boolean take(long bytes, long ceiling) {

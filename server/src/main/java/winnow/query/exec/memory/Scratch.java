@@ -17,6 +17,7 @@ public final class Scratch implements AutoCloseable {
   private final long id;
   private volatile long servedId;
   private volatile boolean stopped;
+  private volatile boolean isDeferrable;
 
   public Scratch(QueryResources resources) {
     this.resources = resources;
@@ -31,6 +32,18 @@ public final class Scratch implements AutoCloseable {
   /** Says that another's query waits for this work, which so may use what that is favoured with. */
   public void workFor(long otherId) {
     servedId = otherId;
+  }
+
+  /**
+   * Says that nobody waits for this work, which is tried again if it fails. It does not go on
+   * waiting for more memory while others lack a little of what it holds.
+   */
+  public void markDeferrable() {
+    isDeferrable = true;
+  }
+
+  boolean isDeferrable() {
+    return isDeferrable;
   }
 
   boolean sharesFavourOf(Scratch holder) {
