@@ -37,5 +37,6 @@ F is at most 4 by default. With five of the nine voters killed, the six other no
 | Let F be the largest minority at every size | **A fix, and it exists as a setting:** `--tolerate`. With 5, six of eleven nodes read and wrote after the others were killed. The limit of 4 is a choice of cost. At 600 nodes it means 599 voters and 300 copies of each row. |
 | Erasure codes in place of copies | Any 301 of 600 fragments would do, at twice the rows' size, so 300 *copies* are not needed. But each write must still reach 300 nodes, or one minority holds all of it, and each read would need 301. |
 | Move votes and copies as nodes fail | Done already. It cannot help when five fail at once. |
+| [Spare voters](../spare-voters.md) | Done. Eleven nodes have eleven voters, so the ledger outlives five. The five holders of one row remain. |
 
-So a fix is possible, but none in which the work for a row stays the same as the cluster grows. Nothing is lost if the nodes come back.
+Whatever the placement, a row that is acknowledged on five disks has five nodes without which it cannot be read, and among eleven those are a minority. So a fix is possible, but none in which the work for a row stays the same as the cluster grows. Nothing is lost if the nodes come back.

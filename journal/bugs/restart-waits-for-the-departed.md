@@ -25,3 +25,9 @@ Taking a peer's word that it is a former address was not built: a newer voter ma
 
 **An attempt that was undone** (44601de0). The ledger kept each member's last 16 addresses, and a node that joined later stopped waiting for those. The tester of the ledger's fixes (a model) then let newer voters join at such addresses,
 and put the founder back to an older image. It served an empty table unattended, where it had waited before. An old image cannot tell whether a former address is still vacant, so the wait is what keeps it safe.
+
+**Why no rule ends that wait for nothing.** Let voter 3's `--join` name X, which a member had left before 3 joined. In one history X stays vacant, and all lose power. In another the operator meant X for a new node.
+That and others come, become the voters and store a row, and the old voters are put back to images from the first history's moment. The old voters hold the same bytes in both, whatever they recorded about X: that it was a member's, or vacant at the join.
+The manual promises that such images wait for an address in `--join`. So a rule that starts the first serves an old history in the second, where it waits today.
+
+Recording the seeds that were vacant at the join would be worse still, since a planned node's address is vacant too. Refusing nodes at former addresses would keep both, but refuses an ordinary replacement. Taking X out of `--join` ends the wait for good.

@@ -10,4 +10,4 @@
 
 **Test.** `ResumedVoterTest`, on real voters whose clocks the test moves. No real hypervisor was at hand.
 
-**Cost.** After its machine has stood still for 10 s, or its process for two minutes, a voter does not vote for about 2 s. If the current ones are then no majority and one is absent, it waits for that one or for `winnow give-up`. Each of Raft's messages is about 15 bytes longer.
+**Cost.** After its machine has stood still for 10 s, or for two minutes where its uptime catches up, a voter does not vote for about 2 s. If the current ones are then no majority and one is absent, it waits for that one or for `winnow give-up`. Each of Raft's messages is about 15 bytes longer.

@@ -21,3 +21,6 @@ It is now renewed every 50 ms, and before a change of voters is acknowledged. On
 **Tests.** That test killed nodes 1 and 2 whoever led, and so could also ask for the impossible order. It now kills the two followers, as early as before. The other order is
 `RestartNoteTest.aFollowerServesIfTheLeaderDiedWhileItWasStopped`, which is expected to fail, and checks that `give-up` then loses nothing.
 A reviewer (a model) found that neither restarts the leader. `theLeaderServesIfItsFirstWitnessDied…`, also expected to fail, and `theLeaderServesIfTheOtherVoterDied…` do. They read the order from the stopped leader's note.
+
+**The kernel's count does not help.** It [tells a paused process from a resumed machine](paused-voter-waits-as-after-a-reboot.md), but ends with the process, and would leave a stopped node with a running one's blind spot:
+a clone of the machine that commits with 2 while the original runs on has no gap in any clock or count. So the proof holds even if time may decide safety. Today that clone loses nothing.

@@ -2,6 +2,7 @@ package winnow.base.host;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,6 +35,19 @@ public interface Host {
 
   /** The processor time that the whole process has used, divided by its cores. */
   default long busyMicros() {
+    return 0;
+  }
+
+  /** How long the process's cores have been idle, on average. Empty if it is not known. */
+  default OptionalLong idleMillis() {
+    return OptionalLong.empty();
+  }
+
+  /**
+   * A clock that goes on while the process is paused, and not while its machine stands still. It
+   * may be slow, or stand, but never gains more than a second.
+   */
+  default long kernelMillis() {
     return 0;
   }
 

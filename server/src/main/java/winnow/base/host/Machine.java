@@ -8,6 +8,7 @@ import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -99,6 +100,16 @@ public final class Machine implements Host, AutoCloseable {
   @Override
   public Optional<Uptime> uptime() {
     return Uptime.ofThisMachine();
+  }
+
+  @Override
+  public OptionalLong idleMillis() {
+    return IdleTime.millis();
+  }
+
+  @Override
+  public long kernelMillis() {
+    return KernelTicks.millis();
   }
 
   @Override

@@ -2,6 +2,7 @@ package winnow.base.host;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
 /** A host with another network in place of its own. */
@@ -34,6 +35,16 @@ public record Rewired(Host host, Network network) implements Host {
   @Override
   public Optional<Uptime> uptime() {
     return host.uptime();
+  }
+
+  @Override
+  public OptionalLong idleMillis() {
+    return host.idleMillis();
+  }
+
+  @Override
+  public long kernelMillis() {
+    return host.kernelMillis();
   }
 
   @Override

@@ -22,7 +22,8 @@ import winnow.cluster.raft.log.Voters;
  * <p>A resumed machine's uptime usually goes on from where it was saved, and the other voters' has
  * not waited. Each of Raft's calls and answers tells its sender's, so the first one shows the gap
  * before it counts. Neither a paused process nor a time of day that jumps makes such a gap. Where
- * the uptime does catch up, only the length of the pause is left to go by. Safe from any thread.
+ * the uptime does catch up, what is left to go by is a long pause in which the kernel did not run
+ * either. Safe from any thread.
  */
 final class Standstills {
   /** A machine's uptime, and a number for the boot from which it counts. */
@@ -61,6 +62,7 @@ final class Standstills {
   private final Map<Integer, Lead> leads = new HashMap<>();
   private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
   private long pausedMillis;
+  private long stillMillis;
   private long turns;
 
   Standstills(Host host, int self, Incarnations incarnations) {
@@ -70,6 +72,7 @@ final class Standstills {
     Uptime uptime = host.uptime().orElseGet(() -> new Uptime("" + host.random().nextLong(), 0));
     boot = uptime.boot().hashCode();
     startMillis = uptime.millis() - host.nowMillis();
+    stillMillis = stillMillis();
     pausedMillis = pausedMillis();
   }
 
@@ -93,7 +96,7 @@ final class Standstills {
     Lead lead = leads.get(voter);
     long paused = pausedMillis() - pausedMillis;
     pausedMillis += paused;
-    if (paused >= PAUSE_MILLIS) {
+    if (paused >= PAUSE_MILLIS && stillMillis() - stillMillis >= PAUSE_MILLIS) {
       doubtSelf(paused);
     } else if (theirs != null
         && lead != null
@@ -112,7 +115,7 @@ final class Standstills {
       skipPauses();
       return;
     }
-    hear(self, null);
+    lookAtClocks();
     if (ClusterLevel.current() >= LEVEL && turns++ % TURNS_PER_QUESTION == 0) {
       voters.all().stream().filter(id -> id != self && asking.add(id)).forEach(this::ask);
     }
@@ -132,8 +135,21 @@ final class Standstills {
     leads.put(voter, new Lead(theirs.boot, theirs.millis - askedAtMillis, askedAtMillis));
   }
 
+  /** The kernel's is read first, or a pause could come into that reading unheard. */
+  private synchronized void lookAtClocks() {
+    long still = stillMillis();
+    hear(self, null);
+    stillMillis = still;
+  }
+
   private synchronized void skipPauses() {
+    stillMillis = stillMillis();
     pausedMillis = pausedMillis();
+  }
+
+  /** The time for which nothing shows that the machine ran, from an arbitrary start. */
+  private long stillMillis() {
+    return host.nowMillis() - host.kernelMillis();
   }
 
   private long pausedMillis() {

@@ -78,9 +78,25 @@ class ResumedVoterTest {
     assertThat(version(follower)).isEqualTo(version);
   }
 
-  /** It cannot tell that from having been saved and resumed. */
   @Test
   void aVoterThatWasOnlyPausedForLongServesBesideADeadOne() {
+    third.stop();
+    var before = follower.claim().incarnation();
+    cluster.isolate(follower);
+    await("the end of all calls", () -> !leader.ledger().server().leads());
+
+    follower.skipAsIfPaused(2 * Standstills.PAUSE_MILLIS);
+    // The other's clock has gone on too, or that one would be in doubt.
+    leader.skipAsIfPaused(2 * Standstills.PAUSE_MILLIS);
+    cluster.heal();
+
+    write(follower, 3);
+    assertThat(follower.claim().incarnation()).isEqualTo(before);
+  }
+
+  /** It cannot tell that from having been saved and resumed. */
+  @Test
+  void aVoterWhoseMachineStoodStillServesBesideADeadOne() {
     third.stop();
     cluster.isolate(follower);
     follower.skip(2 * Standstills.PAUSE_MILLIS);

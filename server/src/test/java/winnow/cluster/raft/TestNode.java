@@ -55,6 +55,7 @@ public final class TestNode {
   final DiskCalls diskCalls = new DiskCalls();
   private final TestCluster cluster;
   private final AtomicLong skippedMillis = new AtomicLong();
+  private final AtomicLong pausedMillis = new AtomicLong();
   private int boots;
   private String zone;
   private String link = TestPorts.freeAddress();
@@ -202,6 +203,11 @@ public final class TestNode {
     skippedMillis.addAndGet(millis);
   }
 
+  /** The same, on a machine that has run all the while. */
+  void skipAsIfPaused(long millis) {
+    pausedMillis.addAndGet(millis);
+  }
+
   /** Keeps its monotonic clock at its start, so that no wait of its own ends. */
   void holdClock(boolean held) {
     holdsClock = held;
@@ -211,9 +217,15 @@ public final class TestNode {
     return Reflection.newProxy(
         Host.class,
         (_, method, arguments) ->
-            method.getName().equals("nowMillis")
-                ? (Object) (holdsClock ? 0 : host.nowMillis() + skippedMillis.get())
-                : method.invoke(host, arguments));
+            switch (method.getName()) {
+              case "nowMillis" -> nowMillis(host);
+              case "kernelMillis" -> host.kernelMillis() + pausedMillis.get();
+              default -> method.invoke(host, arguments);
+            });
+  }
+
+  private long nowMillis(Host host) {
+    return holdsClock ? 0 : host.nowMillis() + skippedMillis.get() + pausedMillis.get();
   }
 
   void start() {
