@@ -14,11 +14,14 @@ with no alarm and with `/ready` at 200. With no fault at all, growing from 3 nod
 The node proposes `Activate` itself, after its doors are open and a probe file has been synced. Only that entry makes a joining member active, and it does nothing to
 one that is draining by then. No timer decides anything: a node that never activates stays listed, with an alarm, until it works or is retired.
 
-**A replacement is active at once,** if the member that it retires was. Otherwise F would fall between the two entries. It so may get its predecessor's vote before it serves.
+**A replacement is active at once,** if the member that it retires was. Otherwise F would fall between the two entries. It so may get its predecessor's vote before it serves, but only once its disk has taken the whole log.
 If it then fails, the cluster is as it was with the predecessor down, and the vote moves on by the rule for absent voters.
 
 `WriteCapacity` says from the ledger and the node's own links why rows would be refused. The alarm, `/ready` and the check of who may stop all use it. A cluster with full disks
 still answers reads, so a balancer for readers has `/ready/reads`.
+
+That was tried among three and four real nodes, with a voter replaced on a read-only disk, and on disks of 32 kB, 64 kB and 1 MB. The first never joined, and the others got no vote. Among four, a healthy node did.
+F stayed 1, no write took over 0.2 s, and each cluster settled once the disk had room.
 
 ## With other features
 

@@ -82,8 +82,7 @@ In half of the rounds, coverage waited for the commit that opened the next round
 
 ## What stands in the way
 
-- **Which voter leads is still chance.** One whose host took a quarter of its core was 2% idle, and statements took 600 to 900 ms. It is not marked as lagging, since its timers are on time.
-  A hand-over at high processor use was not built: a new leader is busy with compiling, and could pass the lead on for ever.
+- One leader, whose host took a quarter of its core, was 2% idle, and statements took 600 to 900 ms. Such a leader [now hands over](slow-leaders.md), but an election still picks by chance.
 - In the load on 431 machines the leader sent 7 MB a second of entries. By arithmetic those are mostly losers, once for each relay and twice for each voter. A second level of relays would save most of that.
 - Coverage and the next round wait for each other's commits. Opening a second small round only when the first is unusually late would spare that.
 - An idle node of the 60 used 7% of its core: 0.9 for the compiler, 2.6 in the kernel, and the rest on a dozen timers, none over 0.5. Nothing was done about it.

@@ -34,6 +34,7 @@ The simulator has no Raft and no survey, so the rule is tried in `SurveyHistorie
 
 Fifteen nodes in three zones on a busy machine were all killed, and the leader and another voter left dead. In each of three runs the first write was acknowledged 15 s after the rest were started, with every row there.
 Before the release, on 504826cf and four cores, the two were the leader and a voter, two voters of one zone, and two drawn at random. The first write came after 44, 48 and 47 s, which includes starting 13 JVMs, and each node counted all rows.
+On e87d3d56 the same three kinds of pair took 24, 24 and 18 s.
 
 What four more voters cost, on 15 nodes that share 32 idle cores, in three runs each, in turn:
 
@@ -47,6 +48,17 @@ winnow bench --nodes 15 --memory 400m --rate 1k --feeds 15 --linger 200 --reader
 | 13 | 26.2, 17.9, 20.8 | 1.04, 0.84, 0.89 | 7.8, 7.0, 7.2 |
 
 That is 7 to 8% of a small statement's time in two pairs, and 40% in the third. The ranges overlap, but each pair leans the same way.
+
+What they cost the leader in messages, counted on real nodes that share four cores. One client sent ten single rows a second, for three spans of 15 s, and a patched build had nine voters.
+
+| Nodes | Voters | Sent and received for each round | Of those, Raft's calls sent | Entries pushed | The leader's part of a core | A statement's p50, ms |
+|---|---|---|---|---|---|---|
+| 15 | 9 | 122 | 11 | 23 | 15 to 16% | 13 to 15 |
+| 15 | 13 | 142 | 17 | 23 | 17 to 18% | 15 to 17 |
+| 33 | 9 | 88 | 17 | 29 | 18 to 19% | 38 to 41 |
+| 33 | 13 | 121 | 25 | 38 | 22 to 23% | 46 to 50 |
+
+So above 32 nodes, where the leader serves only voters and relays, each spare voter costs it about eight messages a round, and the four together over a third more. With more relays that share falls.
 
 ## What meets it
 

@@ -67,6 +67,7 @@ public final class Core implements Voter.Sink {
   private final LedgerReads reads;
   private final EntryRelay feed;
   private final ApplyWatch applyWatch;
+  private final LeaderLoad load;
   private volatile @Nullable MembershipManager manager;
   private volatile EntryRelay.Route route = EntryRelay.Route.NONE;
   private volatile @Nullable Read latestRead;
@@ -101,6 +102,7 @@ public final class Core implements Voter.Sink {
     ImageTransfer images = new ImageTransfer(host, loop, chores, history);
     feed =
         new EntryRelay(host, loop, roster, history, images, this::heard, this::gone, this::reroute);
+    load = new LeaderLoad(host, loop, chores, roster.self());
     applyWatch = new ApplyWatch(host);
     reads = new LedgerReads(host, loop, roster, this::answerRead);
     host.network().serve(MembershipManager.Ping.class, loop, this::pinged);
@@ -263,7 +265,8 @@ public final class Core implements Voter.Sink {
     LOG.info("This node leads the ledger, in term {}", term);
     Leadership leadership =
         new Leadership(random.nextLong(), term, history.image().lineage().tip());
-    manager = new MembershipManager(host, loop, server, leadership, lastLeader, roster::caller);
+    manager =
+        new MembershipManager(host, loop, server, leadership, lastLeader, roster::caller, load);
   }
 
   /** Whether this node leads, and has applied its leadership's first entry. */

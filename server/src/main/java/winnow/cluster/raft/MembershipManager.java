@@ -66,12 +66,15 @@ public final class MembershipManager {
   private final int formerLeader;
   private final Supplier<AddressClaim.Caller> caller;
   private final Liveness liveness;
+  private final LeaderLoad load;
   private final FailedNewcomers newcomers;
   private final long awayMillis;
   private final long founderLeavesAtMillis;
   private final Map<Command, Long> decreedAtMillis = new HashMap<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
   private long drainsCheckedAtMillis;
+  private long notedEnd = -1;
+  private long endNotedAtMillis;
   private long leaveAtMillis;
   private long heldUpEntry = -1;
   private long heldUpSinceMillis;
@@ -81,13 +84,16 @@ public final class MembershipManager {
   private boolean handingOver;
   private boolean reconfiguring;
 
-  public MembershipManager(
+  MembershipManager(
       Host host,
       Loop loop,
       RatisServer server,
       Leadership leadership,
       int formerLeader,
-      Supplier<AddressClaim.Caller> caller) {
+      Supplier<AddressClaim.Caller> caller,
+      LeaderLoad load) {
+    this.load = load;
+    load.beginToLead();
     this.host = host;
     this.loop = loop;
     this.server = server;
@@ -129,7 +135,7 @@ public final class MembershipManager {
   /** Is given the {@linkplain ZoneProbe#lostZone lost zone}, if there is one. */
   public void beat(LedgerState state, Optional<String> lostZone) {
     long now = host.nowMillis();
-    decreedAtMillis.values().removeIf(at -> now - at >= REPEAT_MILLIS);
+    forgetDecrees(now);
     failedAtMillis.values().removeIf(at -> now - at >= awayMillis);
     if (server.hasLostMajority(
         host.patience().millis(2 * RatisOptions.silenceMillis(host.settings())))) {
@@ -186,12 +192,24 @@ public final class MembershipManager {
       leaveAtMillis = now + (leaving ? SETTLE_MILLIS : LEAVE_AGAIN_MILLIS);
       return;
     }
+    Optional<Integer> idler = load.heir(voters.current(), id -> mayLead(cluster, id));
+    if (idler.isPresent()) {
+      LOG.info("Leading leaves this node no idle time, and member {} has much", idler.get());
+      handOver(cluster, List.of(idler.get()));
+      return;
+    }
     if (!cluster.voters().equals(voters.current())) {
       decree(new MemberCommand.SetVoters(voters.current()));
     } else if (!adjustVoters(cluster, voters.current())) {
       retireDrained(state);
       newcomers.overdue(state, now).forEach(this::decree);
     }
+  }
+
+  private static boolean mayLead(Cluster cluster, int voter) {
+    return cluster.active().contains(cluster.member(voter))
+        && cluster.isUp(voter)
+        && !cluster.lags(voter);
   }
 
   /** Every client knows the founder's address, so it has more than its share of feeds. */
@@ -308,6 +326,15 @@ public final class MembershipManager {
             retire ->
                 StampKeeper.spare(host, state, retire.member())
                     .thenRunAsync(() -> decree(retire), loop));
+  }
+
+  /** A decree is repeated only once the log has got past it, or slowness would make more work. */
+  private void forgetDecrees(long now) {
+    if (server.appliedEnd().index() >= notedEnd) {
+      decreedAtMillis.values().removeIf(at -> at < endNotedAtMillis && now - at >= REPEAT_MILLIS);
+      notedEnd = server.end().index();
+      endNotedAtMillis = now;
+    }
   }
 
   private void decree(Command command) {

@@ -1,5 +1,6 @@
 package winnow.cluster.raft;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.cluster.raft.TestCluster.await;
 import static winnow.cluster.raft.TestCluster.version;
@@ -8,6 +9,7 @@ import static winnow.cluster.raft.TestCluster.write;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +54,33 @@ class SlowDiskTest {
       cluster.heal();
 
       assertThat(write(quick, 1)).isGreaterThan(before);
+    }
+  }
+
+  @Test
+  void aLeaderDoesNotRepeatAMarkThatAwaitsItsCommit() {
+    try (TestCluster cluster = new TestCluster(folder, 4)) {
+      TestNode leader = cluster.leader();
+      RatisServer server = leader.ledger().server();
+      List<Integer> voters = server.voters().current();
+      List<TestNode> followers =
+          cluster.others(leader).stream().filter(node -> voters.contains(node.id())).toList();
+      followers.forEach(node -> await("a whole log", node::hasWholeLog));
+      long before = server.end().index();
+      followers.forEach(TestNode::stallDisk);
+      AtomicInteger pings = new AtomicInteger();
+      cluster.mute(
+          (_, message) -> {
+            pings.addAndGet(message instanceof MembershipManager.Ping ? 1 : 0);
+            return false;
+          });
+
+      cluster.others(leader).stream().filter(not(followers::contains)).forEach(TestNode::stop);
+
+      await("a dozen pings", () -> pings.get() >= 12 || !server.leads());
+      assertThat(server.end().index() - before)
+          .as("one entry, and one for each other node that a busy machine made late")
+          .isLessThanOrEqualTo(4);
     }
   }
 
