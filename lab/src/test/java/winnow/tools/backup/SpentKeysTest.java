@@ -87,6 +87,25 @@ class SpentKeysTest {
   }
 
   @Test
+  void oneFarDateKeepsNoOtherStubOfItsVolume() throws Exception {
+    try (EmbeddedNode node = start("store.volumeSegments=4");
+        Connection db = node.connect(0)) {
+      execute(db, TABLE);
+      execute(db, "ALTER TABLE t CLOSE day BEFORE '2026-01-01'");
+      execute(db, "INSERT INTO t VALUES ('far', '9999-12-31', 1, 1)");
+      insert(db, "t", 1, 6000, 1);
+      await(() -> number(db, "SELECT count(*) FROM sys.extents WHERE state = 'frozen'") == 12);
+      await(() -> number(db, "SELECT count(*) FROM sys.extents WHERE archived") >= 4);
+
+      execute(db, CLOSE);
+      expire(db);
+
+      await(() -> number(db, "SELECT count(*) FROM keys.t") == 501);
+      assertThat(run(node, 0, "verify")).contains("all verdicts agree");
+    }
+  }
+
+  @Test
   void keysStayWhileARowFromBeforeTheClosingIsLeft() throws Exception {
     try (EmbeddedNode node = start();
         Connection db = node.connect(0)) {

@@ -64,7 +64,8 @@ final class Archiver {
     for (long table :
         ImmutableList.copyOf(
             Iterables.concat(large.tailSet(lastTable, false), large.headSet(lastTable, true)))) {
-      VolumePlan plan = VolumePlan.next(ForgottenStubs.allFreed(state, table), table, size);
+      int closed = state.catalog().closedOf(table).column();
+      VolumePlan plan = VolumePlan.next(ForgottenStubs.allFreed(state, table), table, size, closed);
       if (plan == null) {
         large.remove(table);
         continue;

@@ -1,5 +1,7 @@
 package winnow.rows.repair;
 
+import winnow.cluster.ledger.catalog.TimeSpan;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -37,27 +39,55 @@ public record VolumePlan(
   /** Any placement group may have this many rows, and as many segments as a volume. */
   private static final long SMALL_PLACEMENT_GROUP_ROWS = 8 << 20;
 
+  /** For a table that closes no period. */
+  public static @Nullable VolumePlan next(Extents extents, long table, int size) {
+    return next(extents, table, size, -1);
+  }
+
   /**
    * Null unless one is due. The newest {@code size} segments stay, since most reads want only
    * those. Extents that were frozen after their neighbours were archived get volumes of their own,
-   * or each would stretch one over many others' ids. So a table keeps fewer than three volumes'
-   * worth.
+   * or each would stretch one over many others' ids. So do those with a time far ahead in the
+   * closed column, since a volume's keys go only once all are spent. So a table keeps fewer than
+   * three volumes' worth.
    */
-  public static @Nullable VolumePlan next(Extents extents, long table, int size) {
+  static @Nullable VolumePlan next(Extents extents, long table, int size, int closedColumn) {
     Segments newer = extents.frozenOf(table);
     if (newer.size() < 2L * size) {
       return null;
     }
     Archive archive = extents.archiveOf(table);
-    List<Frozen> oldest = ImmutableList.copyOf(Iterables.limit(newer.values(), 2 * size));
-    int late = (int) oldest.stream().filter(one -> one.id() < archive.lastId()).count();
-    int from = late >= size ? 0 : late;
-    if (newer.size() - from < 2 * size) {
+    List<Frozen> oldest = ImmutableList.copyOf(Iterables.limit(newer.values(), 3 * size));
+    int kept = oldest.size() - size;
+    long usualTime = medianTime(oldest.subList(kept, oldest.size()), closedColumn);
+    Map<Boolean, List<Frozen>> byOddity =
+        oldest.subList(0, kept).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    one ->
+                        one.id() < archive.lastId()
+                            || (one.times().column() == closedColumn
+                                && one.times().greatest() > usualTime)));
+    List<Frozen> odd = requireNonNull(byOddity.get(true));
+    List<Frozen> chosen = odd.size() >= size ? odd : requireNonNull(byOddity.get(false));
+    if (chosen.size() < size) {
       return null;
     }
-    List<Frozen> segments = oldest.subList(from, from + size);
+    List<Frozen> segments = chosen.subList(0, size);
     return new VolumePlan(
         table, archive.nextNumber(), segments, placementGroupsFor(extents, archive, segments));
+  }
+
+  /** Of the segments' greatest times in a column, or the greatest long if they have none. */
+  private static long medianTime(List<Frozen> segments, int column) {
+    long[] times =
+        segments.stream()
+            .map(Frozen::times)
+            .filter(span -> column >= 0 && span.column() == column)
+            .mapToLong(TimeSpan::greatest)
+            .sorted()
+            .toArray();
+    return times.length == 0 ? Long.MAX_VALUE : times[times.length / 2];
   }
 
   public SegmentList list() {
