@@ -18,7 +18,7 @@ Freezing and freeing in one entry was the plan, but would have left a log that s
 
 **Limits.** The stub's keys must fit. The freed rows' times become unknown, so a read from before an expiry is refused even if its dates exclude them. It needs level 4.
 
-**Tests.** `SparesTest.noneWaits…`, `FullDisksTest.aSmallDiskThatOneFeedFilled…`, `DiskReserveTest.aLogThatIsLarger…` and `aLogThatDoesNotFit…`.
-The former used to ask that a segment be made in less room than it takes, with no expiry. It now expires the rows, keeps its check of the least free space, and rebuilds the index from the stub.
+**Tests.** `SparesTest.noneWaits…`, `FullDisksTest.aSmallDiskThatOneFeedFilled…` and `aLogThatIsLarger…`, and `DiskReserveTest.aLogThatDoesNotFit…` and `aLogThatIsLarger…`.
+The last used to ask that a segment be made in less room than it takes, with no expiry. It now expires the rows, keeps its check of the least free space, and rebuilds the index from the stub.
 
 **Cost.** Below 1.5 reserves, new logs grow new files, which is slower. Disks of under 8 GB get more and smaller segments, down to 4 MB of rows each.

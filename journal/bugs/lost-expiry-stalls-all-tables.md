@@ -26,6 +26,7 @@ Its entry, `LoseKeys`, is a fence. Rows of the table that were numbered and not 
 
 **Cost.** The table is then beyond repair in place. Its waiting rows never show, and some may have been acknowledged, which takes 10 to 60 s without a verdict. It needs level 4.
 
-**Still open,** by reading: if the lost rows had no verdicts themselves, their round lacks its count, and stands even after a drop.
+**Two holes in the first version.** If the lost rows had no verdicts themselves, their round lacked its count, and stood even after a drop. Their holders now give `PlaceholderKeys` for them.
+And a checkpoint reads no row through a query, so it would have saved the doubted verdicts for a restore to show. A backup's cut now checks for doubt.
 
-**Tests.** `LostEntriesTest.theKeysOfAStubServeUntilItsRowsExpireAgain`, `otherTablesAreJudgedAfterADropIsLost`, `aResendOfALostKey…` and `keysAreNotGivenUpWhileAHolderIsAway`.
+**Tests.** `LostEntriesTest.theKeysOfAStubServeUntilItsRowsExpireAgain`, `otherTablesAreJudgedAfterADropIsLost`, `aResendOfALostKey…`, `lostRowsThatHadNoVerdicts…` and `keysAreNotGivenUpWhileAHolderIsAway`.

@@ -80,6 +80,30 @@ class FullDisksTest {
   }
 
   @Test
+  @Timeout(180)
+  void aLogThatIsLargerThanTheRoomLeftCanBeExpired() throws Exception {
+    Map<String, String> settings = Map.of("expiry.graceMillis", "100", "extent.bytes", "100000000");
+    String writable = "SELECT count(*) FROM sys.nodes WHERE writable";
+    try (EmbeddedNode node =
+            EmbeddedNode.startWithFreeBytes(
+                dir, () -> (80 << 20) - bytesIn(dir.toFile()), settings);
+        Connection db = node.connect(0)) {
+      Sql.execute(db, "CREATE TABLE t (id int PRIMARY KEY, body bytea)");
+      for (int id = 0; Sql.number(db, writable) == 1; id++) {
+        offerNoise(db, id);
+      }
+      long keys = Sql.number(db, "SELECT count(*) FROM t");
+
+      Sql.execute(db, "ALTER TABLE t EXPIRE BEFORE " + Sql.number(db, "SELECT watermark()"));
+
+      await(db, writable, 1);
+      assertThat(offerNoise(db, 0)).isTrue();
+      assertThat(Sql.number(db, "SELECT count(*) FROM t")).isZero();
+      assertThat(Sql.number(db, "SELECT count(*) FROM keys.t WHERE NOT _excluded")).isEqualTo(keys);
+    }
+  }
+
+  @Test
   void anAlarmSaysThatNoRowsAreTaken() throws Exception {
     try (EmbeddedNode node = start();
         Connection db = node.connect(0)) {

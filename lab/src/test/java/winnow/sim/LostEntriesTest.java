@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.ExtentCommand;
 import winnow.cluster.ledger.LifetimeCommand;
 import winnow.cluster.ledger.catalog.ExpiryBound;
+import winnow.door.backup.CutPoint;
 import winnow.query.read.ReadPlan;
 import winnow.rows.ingest.RowWrite;
 import winnow.verdict.index.Sought;
@@ -154,6 +156,44 @@ class LostEntriesTest {
     t.write(0, 20, 2);
     assertThat(t.winners()).isEqualTo(values(10, 20));
     assertThatThrownBy(() -> ReadPlan.requireReadable(t.state(), before + 1, gone.id()))
+        .hasMessageContaining("lost keys");
+    CutPoint backup = new CutPoint(t.node(0).ledger());
+    assertThatThrownBy(() -> t.world.await(backup.betweenTransactionsOf(_ -> true)))
+        .hasMessageContaining("lost keys");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 0", "1, 1", "3, 1"})
+  void lostRowsThatHadNoVerdictsHoldUpNoOtherTable(int nodes, int judgedRows) {
+    KeyedTable t = new KeyedTable(8, nodes, Map.of("order.previewRows", "0"));
+    long id =
+        t.world
+            .consensus()
+            .commit(new CatalogCommand.CreateTable("gone", t.table.fields(), List.of(0)));
+    t.write(0, 10, 1);
+    Table gone = t.state().catalog().table(id);
+    if (judgedRows > 0) {
+      t.world.await(resend(t, gone));
+    }
+    List<Long> unjudged = new ArrayList<>();
+    t.world
+        .consensus()
+        .observe(
+            (_, _) -> {
+              if (t.state().watermark() < t.state().order().numbered()) {
+                unjudged.add(t.world.consensus().position() + 1);
+              }
+            });
+    t.world.await(resend(t, gone));
+    t.world.consensus().commit(new CatalogCommand.DropTable(id));
+    t.world.runFor(5_000);
+    goBack(t, unjudged.getFirst(), t.world.nodes());
+    assertThat(t.state().order().numbered()).isEqualTo(11 + judgedRows);
+
+    t.write(0, 20, 2);
+
+    assertThat(t.winners()).isEqualTo(values(10, 20));
+    assertThatThrownBy(() -> ReadPlan.requireReadable(t.state(), t.state().watermark(), id))
         .hasMessageContaining("lost keys");
   }
 

@@ -162,7 +162,7 @@ public sealed interface LifetimeCommand extends CatalogCommand {
   static LedgerState withoutBackups(LedgerState state) {
     LedgerState next = state;
     for (var table : state.catalog().objects().lifetimes().entrySet()) {
-      next = with(next, table.getKey(), table.getValue().restored());
+      next = with(next, table.getKey(), table.getValue().withoutBackups());
     }
     return next;
   }

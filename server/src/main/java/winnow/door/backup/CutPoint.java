@@ -12,6 +12,7 @@ import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LoadPause;
 import winnow.cluster.time.AgreedTime;
 import winnow.door.session.Sessions;
+import winnow.query.read.ReadPlan;
 
 /** Waits for a place in the sequence at which a backup or an export may end. */
 public final class CutPoint {
@@ -50,7 +51,21 @@ public final class CutPoint {
                 Backlog.showing(state, tables).isEmpty()
                     ? CompletableFuture.completedFuture(state)
                     : inPauseOfLoads(tables))
-        .thenCompose(state -> covering(state.order().numbered()).thenApply(_ -> state));
+        .thenCompose(
+            state ->
+                covering(state.order().numbered())
+                    .thenApply(covered -> requireTrusted(state, covered, tables)));
+  }
+
+  /** A restore would show rows whose verdicts are in doubt as if they were right. */
+  private static LedgerState requireTrusted(
+      LedgerState cut, LedgerState covered, LongPredicate tables) {
+    for (long table : covered.order().doubted().keySet()) {
+      if (tables.test(table) && cut.catalog().table(table) != null) {
+        ReadPlan.requireReadable(covered, cut.order().numbered(), table);
+      }
+    }
+    return cut;
   }
 
   private CompletableFuture<LedgerState> afterOldestLoad(LedgerState first, LongPredicate tables) {

@@ -1,7 +1,5 @@
 package winnow.rows.repair;
 
-import winnow.cluster.ledger.catalog.TimeSpan;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
@@ -11,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import winnow.cluster.ledger.Archive;
 import winnow.cluster.ledger.ArchiveCommand;
@@ -20,6 +19,7 @@ import winnow.cluster.ledger.Frozen;
 import winnow.cluster.ledger.PlacementGroup;
 import winnow.cluster.ledger.SegmentList;
 import winnow.cluster.ledger.Segments;
+import winnow.cluster.ledger.catalog.TimeSpan;
 
 /**
  * A table's next volume: which of its segments leave the ledger's state, and into which placement

@@ -1,9 +1,12 @@
 package winnow.verdict.shard;
 
 import io.micrometer.core.instrument.Counter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import winnow.base.host.Callbacks;
 import winnow.cluster.ledger.Extent;
 import winnow.cluster.ledger.LedgerState;
@@ -38,6 +41,9 @@ final class Chaser {
   private static final class Chase {
     int attempts;
     long againMillis;
+
+    /** The holders whose last answer was that the rows are lost. */
+    final Set<Integer> lostOn = new HashSet<>();
   }
 
   private final ShardContext context;
@@ -83,6 +89,23 @@ final class Chaser {
         }
       }
     }
+  }
+
+  /** The table of the first slice that a round lacks, if all its holders have lost that. */
+  @Nullable Long stuckOnTable(LedgerState state, Arrivals head) {
+    RangeKeys keys = head.keysOf(range);
+    if (keys.isComplete()) {
+      return null;
+    }
+    Round.Slice slice = head.round.slices().get(keys.firstLacked());
+    Chase chase = chases.get(slice.firstSeq());
+    Source source = Source.of(state, slice);
+    return chase != null
+            && source != null
+            && source.holders().stream()
+                .allMatch(id -> chase.lostOn.contains(id) || state.cluster().isRetired(id))
+        ? slice.table()
+        : null;
   }
 
   private int endOfWanted(RangeKeys keys, Round round) {
@@ -134,6 +157,7 @@ final class Chaser {
         context.network().call(holder, request, context.host().patience().millis(TIMEOUT_MILLIS)),
         stretch -> {
           inFlight--;
+          chase.lostOn.remove(holder);
           if (arrivals.isKept() && keys.extend(position, fromSeq, stretch)) {
             // The same holder is asked for the rest.
             chase.attempts = (attempt - 1) % holders.size();
@@ -141,8 +165,13 @@ final class Chaser {
           }
           onArrival.run();
         },
-        _ -> {
+        failure -> {
           inFlight--;
+          if (LostKeys.saysLost(failure)) {
+            chase.lostOn.add(holder);
+          } else {
+            chase.lostOn.remove(holder);
+          }
           if (attempt == chase.attempts && attempt < holders.size()) {
             chase.againMillis = Math.min(chase.againMillis, context.now() + RETRY_MILLIS);
           }

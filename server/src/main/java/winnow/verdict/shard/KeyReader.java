@@ -244,6 +244,10 @@ record KeyReader(Store store) {
 
   private <T> T withTwoViews(
       LedgerState state, long table, long extent, BiFunction<Copy, Copy, T> work) {
+    Copy placeholder = PlaceholderKeys.of(state, store, extent);
+    if (placeholder != null) {
+      return work.apply(placeholder, placeholder);
+    }
     try (Copy copy = store.open(state, table, extent);
         Copy second = store.open(state, table, extent)) {
       try {

@@ -75,15 +75,15 @@ final class KeySupply {
   }
 
   private Stretch read(LedgerState state, ReadKeys request) {
-    if (request.maxBytes() != ReadKeys.WHOLE) {
-      try {
+    try {
+      if (request.maxBytes() != ReadKeys.WHOLE) {
         return reader.read(state, request.span(), request.range(), request.maxBytes(), shared);
-      } catch (WinnowException failure) {
-        throw LostKeys.explain(failure, reader.store(), request.span());
       }
+      long maxBytes = request.stepBytes() > 0 ? request.stepBytes() : ReadKeys.WHOLE;
+      return reader.readWithLosers(state, request.span(), request.range(), maxBytes);
+    } catch (WinnowException failure) {
+      throw LostKeys.explain(failure, reader.store(), request.span());
     }
-    long maxBytes = request.stepBytes() > 0 ? request.stepBytes() : ReadKeys.WHOLE;
-    return reader.readWithLosers(state, request.span(), request.range(), maxBytes);
   }
 
   private CompletableFuture<Donation> donate(ReadWinners request) {

@@ -90,7 +90,12 @@ final class LostKeys {
   }
 
   private static boolean saysLost(CompletableFuture<?> failed) {
-    return WinnowException.of(failed.exceptionNow()).state().equals(NO_COPY_LEFT);
+    return saysLost(WinnowException.of(failed.exceptionNow()));
+  }
+
+  /** Whether a holder's answer is that it knows of no copy. */
+  static boolean saysLost(WinnowException answer) {
+    return answer.state().equals(NO_COPY_LEFT);
   }
 
   /** Null unless a catch-up failed because keys are lost. */
@@ -99,7 +104,7 @@ final class LostKeys {
   }
 
   static void report(ShardContext context, Shard shard) {
-    Long table = shard.stuckOnTable();
+    Long table = shard.stuckOnTable(context.ledger().state());
     int leader = context.ledger().leader();
     if (table != null
         && leader != Network.NOBODY

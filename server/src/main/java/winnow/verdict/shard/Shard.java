@@ -182,9 +182,13 @@ final class Shard {
     return next;
   }
 
-  /** The table whose lost keys stopped its last try to catch up. */
-  @Nullable Long stuckOnTable() {
-    return stuckOnTable;
+  /** The table whose lost keys keep it from catching up, or from judging its next round. */
+  @Nullable Long stuckOnTable(LedgerState state) {
+    if (next < state.watermark()) {
+      return stuckOnTable;
+    }
+    Arrivals head = inbox.at(next);
+    return head == null ? null : chaser.stuckOnTable(state, head);
   }
 
   /** Whether it is at the watermark, or was a moment ago. */

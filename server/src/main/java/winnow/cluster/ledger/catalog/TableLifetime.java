@@ -90,8 +90,12 @@ public record TableLifetime(
     return with(floor.numbered(endSeq));
   }
 
-  /** A restored cluster's backups begin anew. */
+  /** A restored cluster's backups begin anew, and its index is made from the backup's keys. */
   public TableLifetime restored() {
+    return new TableLifetime(floor, 0, closed, loadSpans, false);
+  }
+
+  public TableLifetime withoutBackups() {
     return new TableLifetime(floor, 0, closed, loadSpans, keysLost);
   }
 }
