@@ -36,16 +36,19 @@ That cluster's folders were then started again on 12 cores, each time from the s
 
 The first form of asking again was dropped, since no reading ends while the only holder is stuck in its inventory. The runs vary too much to tell the last three builds apart.
 
-## What is left
+## A turn for each file
 
-**The bug stays open.** The full run was not repeated, and its own logs do not say which of these causes it met. In the last timed run nothing was repeated and all four holders read, but each
+The full run was not repeated, and its own logs do not say which of these causes it met. In the last timed run nothing was repeated and all four holders read, but each
 waited for the processor. Their inventories came after 7 to 17 s, a tiny log or segment took 1.4 s on average, and a lot 2.5 s. The load average was near 290 in the first run, on a machine of 32 cores.
 Each file costs a call of its own, and each call waits for the repair thread's turn. More cores would shorten those turns, but that was not measured.
 
-Not tried: a higher rank for this reading, which needs a thread apart from repair's state, and several files in one call.
+**Fix.** A holder is now asked for up to 32 copies at once, if they have no more than a million rows in all, and for no more than its share of those that are left. So they wait for one turn together, and no message changes.
+With turns of 1 s, the test's twelve files take 3 s, and not 7. The 40 nodes were not run again. A holder that hangs is waited for up to 31 s longer.
+
+Not tried: a higher rank for this reading, which needs a thread apart from repair's state.
 A call that comes between a check's end and the commit of its entry begins a second check. That was seen once, and costs a needless reading.
 
 **Cost.** If the oldest member answers but cannot reach any holder, the new node waits until it can. Before, any seed would do.
 A retirement that lacks a lot can be refused only once that lot's turn to be read has come.
 
-**Tests.** `ManySeedsTest`, and in `RetirementTest` those named `aHolderThatWasStillStarting…`, `aHolderInDoubt…`, `aLotIsRead…` and `eachSegmentOfEach…`. `aJoinWaitsBehind…` is expected to fail.
+**Tests.** `ManySeedsTest`, and in `RetirementTest` those named `aHolderThatWasStillStarting…`, `aHolderInDoubt…`, `aLotIsRead…` and `eachSegmentOfEach…`. `aJoinWaitsBehind…` shows the turns.

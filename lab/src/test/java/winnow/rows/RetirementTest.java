@@ -10,6 +10,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.reflect.Reflection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import winnow.KnownBug;
 import winnow.base.host.DiskFile;
 import winnow.base.host.Host;
 import winnow.base.host.Network;
@@ -390,6 +390,7 @@ class RetirementTest {
     LedgerState state = rig.world.await(older.ledger().read());
     long startedMillis = rig.world.nowMillis() + 2_000;
     Multiset<Integer> reads = HashMultiset.create();
+    Map<Integer, CompletableFuture<?>> lastTurns = new HashMap<>();
     Host host =
         withCalls(
             (holder, request, _) -> {
@@ -397,7 +398,9 @@ class RetirementTest {
                 return stillStarting();
               }
               reads.add(holder, request instanceof Vouch ? 1 : 0);
-              return after(1_000);
+              return lastTurns.compute(
+                  holder,
+                  (_, last) -> last == null ? after(1_000) : last.thenCompose(_ -> after(1_000)));
             });
 
     MemberCommand entry = check(host, state, replace());
@@ -441,12 +444,7 @@ class RetirementTest {
 
     check(withCalls((_, _, _) -> after(1_000)), state, replace());
 
-    KnownBug.shows(
-        "a turn for each file",
-        () ->
-            assertThat(rig.world.nowMillis() - beganMillis)
-                .as("360 rows were read with a turn for each file")
-                .isLessThan(4_000));
+    assertThat(rig.world.nowMillis() - beganMillis).isLessThan(4_000);
   }
 
   private CompletableFuture<?> after(long millis) {

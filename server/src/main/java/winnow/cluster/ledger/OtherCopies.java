@@ -2,11 +2,12 @@ package winnow.cluster.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +26,10 @@ import winnow.base.host.Request;
  * has not noticed.
  *
  * <p>All holders first say which files they have, so that a hopeless retirement is refused at once.
- * Then one copy of each is read through. Each holder reads one at a time, and another holder's copy
- * is read only if the first proves damaged. A holder that gives no answer, as while it starts, is
- * asked again for as long as the others keep the check going, and then takes its share.
+ * Then one copy of each is read through. Each holder is asked for one at a time, or for a batch of
+ * small ones, since each call waits for its turn on a busy holder. Another holder's copy is read
+ * only if the first proves damaged. A holder that gives no answer, as while it starts, is asked
+ * again for as long as the others keep the check going, and then takes its share.
  */
 public final class OtherCopies {
   /**
@@ -45,6 +47,10 @@ public final class OtherCopies {
   public static final long TIMEOUT_MILLIS = 10_000;
   public static final long ASKING_PAUSE_MILLIS = 1_000;
 
+  private static final int BATCH_FILES = 32;
+  private static final long BATCH_ROWS = 1 << 20;
+  private static final long SMALL_FILE_MILLIS = 1_000;
+
   private final Host host;
   private final Executor later;
   private final LedgerState state;
@@ -57,7 +63,7 @@ public final class OtherCopies {
   /** By holder: what it has shown, and has not been asked to read. */
   private final Map<Integer, Deque<Holding>> unread = new TreeMap<>();
 
-  private final Set<Integer> readers = new HashSet<>();
+  private final Multiset<Integer> readers = HashMultiset.create();
   private final Set<Holding> beingRead = new HashSet<>();
   private final Set<Integer> keepers = new TreeSet<>();
   private final CompletableFuture<MemberCommand> result = new CompletableFuture<>();
@@ -153,20 +159,37 @@ public final class OtherCopies {
   }
 
   private void readNext(int holder, Deque<Holding> left) {
-    for (Iterator<Holding> each = left.iterator(); !readers.contains(holder) && each.hasNext(); ) {
-      Holding holding = each.next();
-      if (!unproven.contains(holding)) {
-        each.remove();
-      } else if (beingRead.add(holding)) {
-        each.remove();
-        readers.add(holder);
-        new Vouch(holding, state.index())
-            .ask(host, state, holder, Vouch.TIMEOUT_MILLIS)
-            .exceptionally(_ -> null)
-            .thenAccept(sound -> noteRead(holder, left, holding, sound));
-        return;
-      }
+    if (readers.contains(holder)) {
+      return;
     }
+    left.removeIf(holding -> !unproven.contains(holding));
+    List<Holding> batch = nextBatch(left);
+    batch.forEach(left::remove);
+    beingRead.addAll(batch);
+    readers.add(holder, batch.size());
+    long queuedMillis = (batch.size() - 1) * SMALL_FILE_MILLIS;
+    for (Holding holding : batch) {
+      new Vouch(holding, state.index())
+          .ask(host, state, holder, Vouch.TIMEOUT_MILLIS, queuedMillis)
+          .exceptionally(_ -> null)
+          .thenAccept(sound -> noteRead(holder, left, holding, sound));
+    }
+  }
+
+  /** One copy, or several small ones. It leaves the other holders their shares. */
+  private List<Holding> nextBatch(Deque<Holding> left) {
+    List<Holding> free = left.stream().filter(holding -> !beingRead.contains(holding)).toList();
+    int size = 0;
+    long rows = 0;
+    for (Holding holding : free) {
+      rows += holding.rows();
+      int share = Math.ceilDiv(free.size(), Math.max(1, holding.holders().size() - 1));
+      if (size > 0 && (size >= Math.min(share, BATCH_FILES) || rows > BATCH_ROWS)) {
+        break;
+      }
+      size++;
+    }
+    return free.subList(0, size);
   }
 
   /**

@@ -18,10 +18,17 @@ public record Vouch(Holding holding, long index) implements Request<Boolean> {
    */
   public CompletableFuture<Boolean> ask(
       Host host, LedgerState state, int holder, long segmentMillis) {
+    return ask(host, state, holder, segmentMillis, 0);
+  }
+
+  /** The same, for a holder that may first spend so long on other questions. */
+  CompletableFuture<Boolean> ask(
+      Host host, LedgerState state, int holder, long segmentMillis, long queuedMillis) {
     PlacementGroup placementGroup =
         state.extents().archiveOf(holding.table()).placementGroups().get(holding.extent());
     long timeoutMillis =
         TIMEOUT_MILLIS
+            + queuedMillis
             + (placementGroup == null ? 0 : segmentMillis * placementGroup.sums().segments());
     return host.network().call(holder, this, host.patience().millis(timeoutMillis));
   }
