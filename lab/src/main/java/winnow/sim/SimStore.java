@@ -71,6 +71,12 @@ final class SimStore {
     faultKinds = Fault.LOSES.ordinal();
   }
 
+  /** The same, but it only fails requests, and at once. */
+  void setFailureOdds(int odds) {
+    faultOdds = odds;
+    faultKinds = Fault.COMES_LATE.ordinal();
+  }
+
   void setDown(boolean isDown) {
     down = isDown;
   }

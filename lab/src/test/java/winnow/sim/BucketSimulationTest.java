@@ -139,6 +139,21 @@ class BucketSimulationTest {
   }
 
   @Test
+  void aStoreThatFailsOneRequestInTenEndsFewTries() {
+    SimStore store = new SimStore(new SplittableRandom(1), new TreeMap<>());
+    Site site = new Site(1, store);
+    IntStream.range(0, 400).forEach(step -> site.write(step % 3));
+    site.world.runUntil(() -> site.backups.behind().isEmpty(), 5_000);
+    long before = site.storage().last().number();
+    store.setFailureOdds(10);
+
+    IntStream.range(0, 400).forEach(step -> site.write(step % 3));
+
+    assertThat(site.storage().last().number() - before).isGreaterThan(15);
+    site.review();
+  }
+
+  @Test
   void tenMinutesWithoutTheStoreDelayNoRowAndEndInAnAlarmThatClears() {
     SimStore store = new SimStore(new SplittableRandom(1), new TreeMap<>());
     Site site = new Site(1, store);

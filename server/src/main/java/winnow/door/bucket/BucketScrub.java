@@ -83,22 +83,11 @@ record BucketScrub(
         added,
         piece ->
             unlessLost(
-                () -> checkSize(piece, PieceUploads.MOST_FAILURES),
+                () -> check(piece, false),
                 () -> {
                   context.savedSegments().clear();
                   throw HashedObjects.missingOrDamaged(piece.name());
                 }));
-  }
-
-  /** Among thousands of requests some fail, and a try that ended for each would never finish. */
-  private CompletableFuture<Boolean> checkSize(Piece piece, int tries) {
-    return check(piece, false)
-        .exceptionallyComposeAsync(
-            failure ->
-                tries > 1 && WinnowException.of(failure).state().equals(SqlState.UNAVAILABLE)
-                    ? checkSize(piece, tries - 1)
-                    : CompletableFuture.failedFuture(failure),
-            context.loop());
   }
 
   private CompletableFuture<ItemPage> page(StoredCheckpoint before) {
@@ -233,7 +222,8 @@ record BucketScrub(
   private CompletableFuture<Boolean> putBack(SavedItem.StampPages pages) {
     return orLost(
         SavedStamps.of(context.host(), state, pages.from(), pages.to())
-            .thenCompose(stamps -> HashedObjects.TIMES.write(bucket, stamps.seal()))
+            .thenCompose(
+                stamps -> context.persist(() -> HashedObjects.TIMES.write(bucket, stamps.seal())))
             .thenApply(pages.sha256()::equals),
         HashedObjects.TIMES.nameOf(pages.sha256()));
   }
@@ -253,7 +243,7 @@ record BucketScrub(
   /** It looks twice, since a read can go wrong by itself. */
   private <T> CompletableFuture<T> unlessLost(
       Supplier<CompletableFuture<T>> look, Supplier<CompletableFuture<T>> otherwise) {
-    return ifBad(ifBad(look.get(), look), otherwise);
+    return ifBad(ifBad(context.persist(look), () -> context.persist(look)), otherwise);
   }
 
   private <T> CompletableFuture<T> ifBad(

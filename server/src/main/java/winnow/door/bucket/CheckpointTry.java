@@ -60,7 +60,7 @@ final class CheckpointTry {
 
   CompletableFuture<Recorded> run(Supplier<CompletableFuture<?>> settleTimes) {
     return then(
-        chain.ownEnd(ledger, storage.last().number()),
+        context.persist(() -> chain.ownEnd(ledger, storage.last().number())),
         end -> {
           Restoration.requireNone(ledger.state().catalog());
           long millis = host.wallMillis();
@@ -122,7 +122,7 @@ final class CheckpointTry {
           long to = Math.min(pages, from + SavedStamps.MAX_PAGES);
           return then(
                   SavedStamps.of(host, cut, from, to),
-                  stamps -> HashedObjects.TIMES.write(bucket, stamps.seal()))
+                  stamps -> write(HashedObjects.TIMES, stamps.seal()))
               .thenApply(hash -> new SavedItem.StampPages(from, to, hash));
         });
   }
@@ -130,14 +130,18 @@ final class CheckpointTry {
   private CompletableFuture<StoredCheckpoint> publish(
       CheckpointPlan.Outcome outcome, LedgerState cut) {
     StoredCheckpoint next = outcome.checkpoint();
-    var paged = inTurn(outcome.pages(), page -> HashedObjects.PAGES.write(bucket, page));
-    var written = then(paged, _ -> chain.append(next));
+    var paged = inTurn(outcome.pages(), page -> write(HashedObjects.PAGES, page));
+    var written = then(paged, _ -> context.persist(() -> chain.append(next).thenApply(_ -> next)));
     var recorded =
         then(
             written,
             _ -> ledger.propose(new StorageCommand.NoteCheckpoint(storage.id(), next.summary())));
     return then(recorded, _ -> letRowsExpire(next.cut(), BucketLosses.noneSince(cut.catalog())))
         .thenApply(_ -> next);
+  }
+
+  private CompletableFuture<String> write(HashedObjects kind, byte[] content) {
+    return context.persist(() -> kind.write(bucket, content));
   }
 
   /** Only for the tables that wait, so that the others' catalog does not change each minute. */

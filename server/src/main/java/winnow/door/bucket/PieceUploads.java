@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import winnow.base.host.Callbacks;
 import winnow.base.host.Host;
@@ -27,7 +28,7 @@ import winnow.door.bucket.SavedItem.Piece;
  */
 final class PieceUploads {
   private static final int MOST_AT_ONCE = 256;
-  static final int MOST_FAILURES = 5;
+  private static final int MOST_FAILURES = 5;
   private static final long CALL_MILLIS = 5 * PieceHolder.ANSWER_MILLIS;
   private static final long TASK_MILLIS = 600_000;
 
@@ -42,7 +43,29 @@ final class PieceUploads {
       Loop loop,
       PieceHolder holder,
       Map<Long, Piece> savedSegments,
-      Consumer<WinnowException> setbacks) {}
+      Consumer<WinnowException> setbacks) {
+    /**
+     * Repeats a step while the store fails it, a few times. Among thousands of requests some fail,
+     * and a try that ended for each would never finish.
+     */
+    <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> step) {
+      CompletableFuture<T> outcome = step.get();
+      for (int tries = 1; tries < MOST_FAILURES; tries++) {
+        outcome =
+            outcome.exceptionallyComposeAsync(
+                failure -> {
+                  WinnowException cause = WinnowException.of(failure);
+                  if (!cause.state().equals(SqlState.UNAVAILABLE)) {
+                    throw cause;
+                  }
+                  setbacks.accept(cause);
+                  return step.get();
+                },
+                loop);
+      }
+      return outcome;
+    }
+  }
 
   private final class Job {
     private final int position;
