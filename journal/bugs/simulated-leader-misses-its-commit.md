@@ -11,7 +11,10 @@ In Raft the leader is the one that finds an entry committed. Either it has, and 
 **Fix.** A simulated leader that is still in office applies its own committed proposals, with the same delay, even while it is cut off. No test's seeds, faults or limits changed.
 
 The first fix let it apply every entry, also those that a test commits from outside. That failed `ScanCoordinatorTest.aReadIsRefusedWithinSeconds…`, whose coordinator
-leads, loses its majority and has not yet heard of the holders. Once it knows them it waits 12 s, because a simulated leader never steps down as a real one does.
+leads, loses its majority and has not yet heard of the holders. Once it knew them it waited 14.7 s, because a simulated leader never stepped down as a real one does.
+So that test passed only while its coordinator was behind. Now simulated nodes know no leader once none has had a majority for 2 s, which is how long real ones remember a silent one.
+The test runs with a coordinator that is behind and with one that is current, under the same 9 s. All 99 classes that use the simulator pass with that, unchanged.
+A simulated node that is cut off by itself still remembers its leader, where a real one would not.
 
 **Left open.** A real leader that applies entries over 250 ms later than another voter, while its other threads run, might stamp a rise that much too late. This was not tried.
 

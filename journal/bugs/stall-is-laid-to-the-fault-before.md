@@ -18,3 +18,10 @@ once the watermark moves. Its standby's lag was also read up to 20 ms late. Of t
 
 `SplitStepsTest.aSplitterThatWasOutrunIsGoneRound` paused a whole node, which is also a holder and a corner. Reads then took up to 0.8 s of the 1 s allowed with three seeds of nine, and longer with a fourth.
 It now stalls only that node's groups, and allows each read 250 ms. Nine seeds pass, and three of three fail if an outrun splitter is not gone round.
+
+**A second reader** (a model) ran both tests against a server with one rule broken at a time. They fail if an outrun splitter is not gone round, if a reader is warned twice,
+if a keeper warns only after 2.4 s, and if a standby that is far behind takes steps. So they are as strict about what they name.
+No test now bounds a read while a splitter's whole node is paused, too briefly to be marked. In a pause of 1.2 s, seed 1's reads took up to 1.1 s, so the old test fails there.
+
+**Crowded passes.** `UpgradePromiseCheckTest` has passed ten times on crowded cores. Eight runs, on changing commits, shared four cores with other tests, and took 448 to 1,023 s of the 1,200 allowed.
+Two, at e87d3d56, shared three cores with up to two simulations and another cluster of five, and took 726 and 663 s. Four more passed with less beside them. Its one failure in the fifteen runs is the one above.

@@ -147,6 +147,11 @@ public final class Consensus {
     return leader != null && world.wires().connects(node, leader) && hasMajority(leader);
   }
 
+  /** Whether no leader has been able to commit for so long. */
+  boolean hasHadNoLeaderFor(long millis) {
+    return leaderlessWatches * WATCH_MILLIS >= millis && (leader == null || !hasMajority(leader));
+  }
+
   private boolean hasMajority(SimNode candidate) {
     if (!candidate.isResponsive()) {
       return false;

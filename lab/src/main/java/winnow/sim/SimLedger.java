@@ -18,6 +18,7 @@ import winnow.cluster.overlay.Seating;
 /** A simulated process's view of the {@link Consensus}: late, and stuck while it is cut off. */
 final class SimLedger implements Ledger {
   private static final long PATIENCE_MILLIS = 4_000;
+  private static final long LEADERLESS_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 50;
   private static final int SNAPSHOT_AFTER_ENTRIES = 200;
   private static final int LAG_ODDS = 200;
@@ -50,9 +51,12 @@ final class SimLedger implements Ledger {
     return host.id();
   }
 
+  /** A real leader without a majority steps down, and the others forget one that is silent. */
   @Override
   public int leader() {
-    return leader;
+    return consensus.hasHadNoLeaderFor(host.patience().millis(LEADERLESS_MILLIS))
+        ? Network.NOBODY
+        : leader;
   }
 
   @Override

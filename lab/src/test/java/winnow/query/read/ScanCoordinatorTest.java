@@ -245,11 +245,17 @@ class ScanCoordinatorTest {
     assertThat(stage.reportedDamage).containsExactlyInAnyOrder(1, 2, 3);
   }
 
-  @Test
-  void aReadIsRefusedWithinSecondsWhenAllHoldersArePaused() {
+  /** They are a majority, so none is marked down. Only the lack of a leader tells. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReadIsRefusedWithinSecondsWhenAllHoldersArePaused(boolean coordinatorIsCurrent) {
     Stage stage = new Stage(5, 7);
     stage.number(stage.open(List.of(4, 5, 6, 7)), 100);
     stage.cover();
+    if (coordinatorIsCurrent) {
+      SimNode coordinator = stage.nodes.getFirst();
+      stage.world.runUntil(() -> coordinator.ledger().state().watermark() == 100, 1000);
+    }
     stage.nodes.subList(3, 7).forEach(node -> node.pause(100_000));
     assertRefused(stage, 100, SqlState.UNAVAILABLE);
   }
