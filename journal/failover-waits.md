@@ -56,7 +56,7 @@ In all 17 races of over 2 s, a keeper that had stayed up refused, again and agai
 3. `KeeperRace` ends only when a keeper answers, or none is left pending. A scan is never one of its runners.
 
 The returned keeper was already asked after a warm one in all 17, so the order is not the remedy. It was not traced whether a slow read of the past also holds up others.
-The next thing to try is to end the race, and scan, once every keeper has refused but those that `ColdHolders` would name. On a large table that scan may cost more than the wait, so it needs a bound. Nothing was changed. `ReturningKeepersTest` shows the third part.
+Since then a returned keeper copies the others' runs before it takes readers, which should end the second part. For the third, [the race now ends](bugs/wait-for-a-cold-keeper.md) after a bounded wait for such a keeper.
 
 Reading the race showed one more flaw, which these runs did not meet. With two late keepers and one retry left, `KeeperRace.look` spends it on the first, fails on the second, and asks nobody. A budget that refills slowly may so never reach the third keeper.
 

@@ -77,7 +77,7 @@ So **in a large cluster, a follower's reads of up to 2 million rows have threads
 ## What is left
 
 **R1 is still slower than in 0.7.0 on cores so overloaded.** Its scan gives way while its projection is made. Then all three keepers are raced, and each catches up by itself, so the holders read the new rows three times. The cache read them once.
-`TicketTest.aReportThatGivesWayWaitsForNoOtherReport` shows one part of the wait: all reports that give way on a node share one turn, whatever their kinds. No test shows the figure, which needs real overload.
+One part of the wait is mended: all reports that gave way on a node shared one turn, so a short scan waited behind long ones of other kinds. Each kind now has its own, as far as memory allows, and `TicketTest.aReportThatGivesWayWaitsForNoOtherReport` shows it. Holders serve them all one priority lower, so the making keeps its share. No test shows the figure, which needs real overload.
 
 **The other reports get their projections later there.** When the runs of 60 s ended, all R2s were still waiting, and in 0.7.0 most. Before the change nearly all had been answered, though late, and in two runs that lasted 10 and 22 s longer.
 In one run of 120 s, on a quieter machine, the late reports began to clear after about 60 s, and no R1, R2 or R5 was waiting at the end. Acknowledged to readable had a p50 of 0.4 s there, and was 9.9 s at worst.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import winnow.KnownBug;
 import winnow.base.host.Host;
 import winnow.base.host.Loop;
 import winnow.base.host.Settings;
@@ -32,6 +31,7 @@ class ReturningKeepersTest {
   private final List<Integer> warm;
   private final int returned;
   private final KeeperCalls calls;
+  private final KeeperRace.Notes notes = new KeeperRace.Notes();
 
   ReturningKeepersTest() {
     List<SimNode> nodes = world.addNodes(5);
@@ -65,10 +65,24 @@ class ReturningKeepersTest {
   void aReaderThatTheWarmKeepersRefuseDoesNotWaitForTheColdOne() {
     answerAfter(returned, COLD_MILLIS);
     warm.forEach(this::refuse);
-    long millis = millisOfRace();
+    assertThat(millisOfRace()).isLessThan(PROMPT_MILLIS);
+  }
 
-    String bug = "the wait for a cold keeper";
-    KnownBug.shows(bug, () -> assertThat(millis).as(bug).isLessThan(PROMPT_MILLIS));
+  @Test
+  void itDoesIfItsScanWouldTakeLong() {
+    answerAfter(returned, COLD_MILLIS);
+    warm.forEach(this::refuse);
+    notes.scanMillis = () -> COLD_MILLIS;
+    assertThat(millisOfRace()).isGreaterThanOrEqualTo(COLD_MILLIS);
+  }
+
+  /** That one only has a queue, which the scans of all its readers would lengthen. */
+  @Test
+  void itWaitsForAKeeperThatCameBackLongAgo() {
+    world.runFor(61_000);
+    answerAfter(returned, COLD_MILLIS);
+    warm.forEach(this::refuse);
+    assertThat(millisOfRace()).isGreaterThanOrEqualTo(COLD_MILLIS);
   }
 
   private void answerAfter(int keeper, long millis) {
@@ -101,7 +115,6 @@ class ReturningKeepersTest {
     var open =
         new GroupMessages.Open("groups", WantedGroups.ALL, Expr.Literal.TRUE, page, 0, 0, 0, 0, 1);
     long start = world.nowMillis();
-    var notes = new KeeperRace.Notes();
     var race =
         new KeeperRace(
                 calls,

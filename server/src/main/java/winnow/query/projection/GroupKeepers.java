@@ -24,6 +24,8 @@ import winnow.cluster.overlay.Routes;
  * step to share, and each has another of the three go first.
  */
 public final class GroupKeepers {
+  private static final long ROWS_SCANNED_PER_MILLI = 10_000;
+
   private record Family(long table, int slices) {}
 
   private static final LoadingCache<Cluster, Map<Family, SliceDeal>> DEALS =
@@ -90,6 +92,13 @@ public final class GroupKeepers {
         .map(address -> address.substring(0, address.lastIndexOf(':') + 1))
         .distinct()
         .count();
+  }
+
+  /** About how long one scan of a table takes, if it has the cluster to itself. */
+  static long scanMillis(LedgerState state, long table) {
+    return state.extents().sumsOf(table).rows()
+        / machines(state.cluster())
+        / ROWS_SCANNED_PER_MILLI;
   }
 
   /** What a slice is kept under. */

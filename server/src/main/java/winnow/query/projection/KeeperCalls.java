@@ -21,6 +21,8 @@ import winnow.base.host.MemoryPool;
 import winnow.base.host.Setting;
 import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.Ledger;
+import winnow.cluster.ledger.LedgerState;
+import winnow.cluster.ledger.Member;
 import winnow.cluster.overlay.Routes;
 
 /**
@@ -42,6 +44,10 @@ public final class KeeperCalls {
 
   private static final long LEAST_WAIT_MILLIS = 150;
   private static final long OUTRUN_MILLIS = 5000;
+
+  /** For so long after its return, a keeper may take seconds even to refuse. */
+  private static final long COLD_MILLIS = 60_000;
+
   private static final long NEWS_MILLIS = 1000;
   private static final int REMEMBERED = 4096;
   private static final int LEAST_ROOM_BYTES = 16 << 10;
@@ -69,6 +75,9 @@ public final class KeeperCalls {
 
   /** By node, until when it is asked last. */
   private final Map<Integer, Long> outrunUntil = new ConcurrentHashMap<>();
+
+  /** By node, until when it counts as having only just come back. */
+  private final Map<Integer, Long> coldUntil = new ConcurrentHashMap<>();
 
   /** By id, since when a projection has answered every live read. */
   private final Cache<Long, Long> answering = newCache();
@@ -98,6 +107,25 @@ public final class KeeperCalls {
         .listen(GroupMessages.Busy.class, Runnable::run, (_, busy) -> noteBusy(busy.read()));
     host.network()
         .listen(GroupMessages.Slow.class, Runnable::run, (_, slow) -> noteSlow(slow.read()));
+    ledger.replica().subscribeToClusterAndCatalog(Runnable::run, this::noteReturns);
+  }
+
+  private void noteReturns(LedgerState state) {
+    for (Member member : state.cluster().unretired()) {
+      if (member.restarting()) {
+        coldUntil.put(member.id(), Long.MAX_VALUE);
+      } else {
+        coldUntil.replace(member.id(), Long.MAX_VALUE, host.nowMillis() + COLD_MILLIS);
+      }
+    }
+  }
+
+  boolean isCold(int node) {
+    return host.nowMillis() < coldUntil.getOrDefault(node, Long.MIN_VALUE);
+  }
+
+  long scanMillis(Projections.Entry projection) {
+    return GroupKeepers.scanMillis(ledger.state(), projection.layout().shown().table());
   }
 
   private void noteSlow(long id) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Loop;
 import winnow.base.row.SqlState;
@@ -16,8 +17,9 @@ import winnow.base.row.WinnowException;
 /**
  * Opens a read at the first of a slice's keepers that can. The next is asked as soon as one refuses
  * or fails, and also when one is late without being {@link RemoteRead#isBusy busy} or having a
- * {@link RemoteRead#mayBeQueued queue}. An error that any keeper would meet ends the race. The
- * reader's thread makes the first call, and the rest is done on a light loop.
+ * {@link RemoteRead#mayBeQueued queue}. An error that any keeper would meet ends the race, and so
+ * does a long wait for keepers that have just come back, if the others have refused. The reader's
+ * thread makes the first call, and the rest is done on a light loop.
  */
 final class KeeperRace {
   /** While one keeper is late, those whose refusals can pass are asked again so many times. */
@@ -25,6 +27,11 @@ final class KeeperRace {
 
   /** Each retry comes so many times as long after the race's start as the refusal before it. */
   private static final int RETRY_SPACING = 3;
+
+  /** A reader whom the others have refused waits so long for a cold keeper, and for some scans. */
+  private static final long COLD_WAIT_MILLIS = 1000;
+
+  private static final int SCANS_AWAITED = 4;
 
   /** What the races of one slice's read have met. Safe from any thread. */
   static final class Notes {
@@ -36,6 +43,9 @@ final class KeeperRace {
      * may be the cause, so others are asked only for their stored rows.
      */
     volatile boolean hasLostWork;
+
+    /** About how long the reader's own scan would take. */
+    volatile LongSupplier scanMillis = () -> 0;
   }
 
   private record Retry(int keeper, long dueMillis) {}
@@ -53,6 +63,9 @@ final class KeeperRace {
   private final List<RemoteRead> pending = new ArrayList<>(1);
   private final long startMillis;
   private Loop.@Nullable Timer timer;
+
+  /** Whether one that has stayed up has refused, and not for being behind. */
+  private boolean isRefusedByWarm;
 
   /**
    * @param open is given an id for each keeper
@@ -121,6 +134,7 @@ final class KeeperRace {
     }
     SqlState state = WinnowException.of(requireNonNull(failure)).state();
     notes.refusals.add(state);
+    isRefusedByWarm |= !state.equals(GroupMessages.BEING_MADE) && !calls.isCold(read.keeper);
     if (!GroupMessages.isOfOneKeeper(state)) {
       finish(null);
     } else if (pending.remove(read)) {
@@ -141,6 +155,10 @@ final class KeeperRace {
       return;
     }
     pending.removeIf(read -> !calls.seemsUp(read.keeper));
+    if (waitsInVain()) {
+      finish(null);
+      return;
+    }
     while (!pending.isEmpty()
         && !retries.isEmpty()
         && retries.element().dueMillis <= calls.nowMillis()) {
@@ -153,6 +171,16 @@ final class KeeperRace {
             && pending.stream().allMatch(read -> calls.mayRace(read.keeper)))) {
       askNext();
     }
+  }
+
+  /** One that comes back copies the others' runs, so it is unlikely to have what they lack. */
+  private boolean waitsInVain() {
+    return isRefusedByWarm
+        && unasked.isEmpty()
+        && pending.stream().allMatch(read -> calls.isCold(read.keeper) && !read.wasBusy())
+        && calls.nowMillis() - startMillis
+            >= calls.host.patience().forSize(COLD_WAIT_MILLIS)
+                + SCANS_AWAITED * notes.scanMillis.getAsLong();
   }
 
   private void lookAfter(long millis) {

@@ -76,7 +76,6 @@ final class KeptSlice {
   static final long LONGEST_WAIT_MILLIS = 10_000;
 
   private static final int SCANS_AWAITED = 20;
-  private static final long ROWS_SCANNED_PER_MILLI = 10_000;
 
   private record Waiter(long watermark, long sinceMillis, CompletableFuture<Boolean> released) {}
 
@@ -294,14 +293,9 @@ final class KeptSlice {
     if (longestWait == null || keeper.nowMillis() - longestWait.sinceMillis < leastMillis) {
       return false;
     }
-    long scanMillis = scanMillis(state);
+    long scanMillis = GroupKeepers.scanMillis(state, table());
     return keeper.nowMillis() - longestWait.sinceMillis
         >= Math.min(longestWaitMillis(scanMillis), Math.max(1, waiters.size()) * scanMillis);
-  }
-
-  private long scanMillis(LedgerState state) {
-    long rows = state.extents().sumsOf(table()).rows();
-    return rows / GroupKeepers.machines(state.cluster()) / ROWS_SCANNED_PER_MILLI;
   }
 
   /** It ends before the reader's call does. */
@@ -334,7 +328,9 @@ final class KeptSlice {
     LedgerState state = keeper.ledger().state();
     boolean startsRight = !waiters.isEmpty() && startsRight(state, state.watermark());
     long longerMillis =
-        waiters.isEmpty() ? 0 : longestWaitMillis(scanMillis(state)) - LONGEST_WAIT_MILLIS;
+        waiters.isEmpty()
+            ? 0
+            : longestWaitMillis(GroupKeepers.scanMillis(state, table())) - LONGEST_WAIT_MILLIS;
     List<Waiter> done = new ArrayList<>();
     waiters.removeIf(
         waiter ->

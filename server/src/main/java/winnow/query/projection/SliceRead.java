@@ -68,6 +68,7 @@ public final class SliceRead implements AutoCloseable {
     this.projection = projection;
     this.request = request;
     left = wanted;
+    notes.scanMillis = () -> calls.scanMillis(projection);
     plan = request.apply(wanted).page().plan();
     startRace();
   }

@@ -38,6 +38,7 @@ public final class Turnstile {
 
   /**
    * @param room the most that all inside may weigh together once one of that priority has entered
+   * @param few if it is 0, one of each kind works, however long that takes
    * @param firstWeight what a place weighs as it enters
    */
   public Turnstile(ToIntFunction<Priority> room, IntSupplier few, int firstWeight, long lookNanos) {
@@ -188,6 +189,9 @@ public final class Turnstile {
 
   private boolean mayPass(WorkKind kind, List<Place> working) {
     List<Place> alike = working.stream().filter(place -> place.kind.equals(kind)).toList();
+    if (few.getAsInt() == 0) {
+      return alike.isEmpty();
+    }
     long others =
         working.stream().map(place -> place.kind).filter(not(kind::equals)).distinct().count();
     if (alike.size() < few.getAsInt() / (others + 1)) {

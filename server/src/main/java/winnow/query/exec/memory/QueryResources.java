@@ -31,6 +31,8 @@ public final class QueryResources {
   private static final long BYTES_PER_LARGE_TURN = 12 << 20;
   private static final int LEAST_TURNS = 4;
   private static final int MOST_LARGE_TURNS = 64;
+  private static final long BYTES_PER_YIELDING_TURN = 4 * BYTES_PER_LARGE_TURN;
+  private static final int MOST_YIELDING_TURNS = 8;
   private static final long MOST_QUICK_BYTES = 4 << 20;
 
   /** While one query merges its pages or waits for its slowest holder, another can be scanned. */
@@ -59,9 +61,8 @@ public final class QueryResources {
   final Turnstile quickTurns;
   final Turnstile largeTurns;
 
-  /** The one large turn of all statements that {@link Ticket#giveWay give way}. */
-  final Turnstile yieldingTurn =
-      new Turnstile(_ -> Ticket.FULL_WEIGHT, () -> 1, Ticket.FULL_WEIGHT, 10 * MILLI_NANOS);
+  /** The large turns of statements that {@link Ticket#giveWay give way}, one for each kind. */
+  final Turnstile yieldingTurns;
 
   final Turnstile cores;
 
@@ -111,6 +112,10 @@ public final class QueryResources {
     IntSupplier atWork = () -> Math.max(LEAST_LARGE_AT_WORK, ownCores.getAsInt());
     largeTurns = turns(Math.min(shareBytes / BYTES_PER_LARGE_TURN, MOST_LARGE_TURNS), atWork);
     quickTurns = turns(part(1, 2) / quickBytes, () -> QUICK_PER_LARGE * atWork.getAsInt());
+    int yielding = Math.clamp(1 + shareBytes / BYTES_PER_YIELDING_TURN, 1, MOST_YIELDING_TURNS);
+    yieldingTurns =
+        new Turnstile(
+            _ -> yielding * Ticket.FULL_WEIGHT, () -> 0, Ticket.FULL_WEIGHT, 10 * MILLI_NANOS);
     cores =
         new Turnstile(
             priority -> Math.max(1, coresForLongWork(coreCount) - shortStepsFrom(priority)),
@@ -155,7 +160,7 @@ public final class QueryResources {
   }
 
   public int waitingQueries() {
-    return quickTurns.waiting() + largeTurns.waiting() + yieldingTurn.waiting();
+    return quickTurns.waiting() + largeTurns.waiting() + yieldingTurns.waiting();
   }
 
   /** How many more scans would find room now, if each met a row of the largest size. */

@@ -128,8 +128,8 @@ public final class Ticket implements AutoCloseable {
   }
 
   /**
-   * Says that other work will soon make this attempt's scans needless. All such statements on a
-   * node share one turn for their large reads, which holders serve one priority lower. So they
+   * Says that other work will soon make this attempt's scans needless. Such statements of one kind
+   * on a node share one turn for their large reads, which holders serve one priority lower. So they
    * still get on, and that work takes its cores from them and not from other queries.
    */
   public void giveWay() {
@@ -244,7 +244,7 @@ public final class Ticket implements AutoCloseable {
     Turnstile turns =
         wanted == Size.QUICK
             ? resources.quickTurns
-            : isYielding ? resources.yieldingTurn : resources.largeTurns;
+            : isYielding ? resources.yieldingTurns : resources.largeTurns;
     place = turns.new Place(kind, this::weight, this::isWorking);
     return place.tryEnter(arrivalNanos);
   }

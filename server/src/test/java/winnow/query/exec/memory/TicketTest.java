@@ -2,7 +2,6 @@ package winnow.query.exec.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import winnow.KnownBug;
 import winnow.base.host.DiskRoom;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.MemoryPool;
@@ -63,10 +61,8 @@ class TicketTest {
     try (Ticket other = large(new WorkKind(Priority.NORMAL, 1));
         Ticket report = large(new WorkKind(Priority.NORMAL, 2))) {
       other.giveWay();
-      boolean waits = catchThrowableOfType(Ticket.MustWait.class, report::giveWay) != null;
-
-      String bug = "the report has lost its turn";
-      KnownBug.shows(bug, () -> assertThat(waits).as(bug).isFalse());
+      report.giveWay();
+      assertThat(report.isYielding()).isTrue();
     }
   }
 
