@@ -4,11 +4,9 @@
 
 **Cause.** Only comparisons enter a view, since any other condition could tell of a hidden row by its error or its delay. So the view's aggregates were computed for all groups first.
 
-**Fix.** A view that shows all its groups hides none of their keys. If its aggregates can fail, its fence moves to just below them, and a condition on the keys is tested there: after the view's own conditions and joins, and before its aggregates.
-A condition that can fail goes there only if it is the only one, since another may be its guard. Keys whose equal values can be written differently are left alone.
+**Fix.** A view that shows all its groups hides none of their keys, and one with `HAVING` is already sealed for a role that may not see the others. So if a view's aggregates can fail, its fence moves to just below them, and a condition on the keys is tested there: after the view's own conditions and joins, and before its aggregates.
+A condition that can fail goes there only if it is the only one and the view has no `HAVING`, since those may be its guard. Keys whose equal values can be written differently are left alone.
 
-**Tests.** `FailingGroupTest`, and `HiddenRowsTest.aConditionOnAViewsKeyMeetsNoHiddenKey`.
+**Tests.** `FailingGroupTest`, and `HiddenRowsTest.aConditionOnAViewsKeyMeetsNoHiddenKey` and `aPatternDoesNotTell…`.
 
 **Cost.** Where such a view is computed from its table, the condition is tested for each row in place of each group.
-
-**Not mended.** A view with `HAVING` hides keys, so it still takes only comparisons: `FailingGroupTest.aPatternAlsoDoesSo…`. Telling the planner which readers may see all would mend it for those.

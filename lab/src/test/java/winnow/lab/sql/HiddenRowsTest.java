@@ -87,6 +87,18 @@ class HiddenRowsTest {
     assertThat(outcome("SELECT id FROM computed WHERE n = 1")).isEqualTo("[2]");
   }
 
+  /** The hidden group of row 3 fails, which the reader's pattern must not be able to change. */
+  @Test
+  void aPatternDoesNotTellWhichHiddenGroupFails() throws SQLException {
+    share("SELECT ref, max(6 / (k - 3)) FROM deals GROUP BY 1 HAVING min(member) = 'me'");
+    assertThat(rows(db, "SELECT * FROM mine WHERE ref LIKE '2%'")).containsExactly("2|-6");
+    for (String pattern : List.of("2%", "s%")) {
+      assertThatThrownBy(() -> rows(member, "SELECT * FROM mine WHERE ref LIKE '" + pattern + "'"))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22012"));
+    }
+  }
+
   /** The aggregate can fail, so conditions on the key are tested before it. */
   @ParameterizedTest
   @ValueSource(

@@ -1,7 +1,6 @@
 package winnow.query.projected;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.rows;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import winnow.KnownBug;
 import winnow.lab.cluster.KeptViews;
 import winnow.node.EmbeddedNode;
 
@@ -76,13 +74,7 @@ class FailingGroupTest {
   void aPatternAlsoDoesSoInAViewThatLeavesOutGroups() throws SQLException {
     declare("GROUP BY 1 HAVING count(*) > 0");
     execute(db, "INSERT INTO t VALUES (4, 'ACME', 0)");
-    String bug = "the error of another group";
-    KnownBug.shows(
-        bug,
-        () ->
-            assertThatCode(() -> rows(db, "SELECT * FROM v WHERE symbol LIKE 'B%'"))
-                .as(bug)
-                .doesNotThrowAnyException());
+    assertThat(rows(db, "SELECT * FROM v WHERE symbol LIKE 'B%'")).containsExactly("BETA|3");
   }
 
   private void declare(String clauses) throws SQLException {

@@ -113,9 +113,10 @@ public final class Leakproof {
   }
 
   /**
-   * A view that shows all its groups hides none of their keys, so any condition on those may be
-   * tested on the rows that it groups. That matters if its aggregates can fail on a row of another
-   * group. This is such a view with a fence right below its groups, and null for any other.
+   * A view whose aggregates can fail, with a fence right below those; null for any other. A
+   * condition on its keys may go down to that fence, and so leave out a group that fails. It meets
+   * only keys that the reader may see: if such a view leaves out groups, it is {@link Sealing
+   * sealed} for a role that may not read them.
    */
   static @Nullable Rel fencedBelowGroups(Rel view) {
     if (view instanceof Rel.Aggregate groups) {
@@ -124,12 +125,19 @@ public final class Leakproof {
               && groups.keys().stream().noneMatch(key -> key.value().type().equalsMayDiffer());
       return suits ? groups.map(rows -> new Rel.Fence(rows, false), expr -> expr) : null;
     }
-    boolean keepsRows =
+    boolean isPassed =
         view instanceof Rel.Extend
+            || view instanceof Rel.Filter
             || view instanceof Rel.Sort
             || (view instanceof Rel.Fence fence && !fence.sealed());
-    Rel below = keepsRows ? fencedBelowGroups(view.inputs().getFirst()) : null;
+    Rel below = isPassed ? fencedBelowGroups(view.inputs().getFirst()) : null;
     return below == null ? null : view.map(_ -> below, expr -> expr);
+  }
+
+  /** Whether a result of {@link #fencedBelowGroups} leaves out some of its groups. */
+  static boolean hasHaving(Rel view) {
+    return view instanceof Rel.Filter
+        || (!(view instanceof Rel.Aggregate) && hasHaving(view.inputs().getFirst()));
   }
 
   /** A constant that fails would otherwise tell whether some row got as far as needing it. */

@@ -77,8 +77,13 @@ public final class PushDown {
               yield into(fence, entering);
             }
             // One that can fail must not pass another, which may be its guard.
+            boolean isUnguarded = conditions.size() == 1 && !Leakproof.hasHaving(groups);
             List<Expr> more =
-                remove(rest, term -> conditions.size() == 1 || !Failures.arePossible(term));
+                remove(
+                    rest,
+                    term ->
+                        isUnguarded
+                            || !(Failures.arePossible(term) || Exprs.readsAny(term, fallible)));
             yield into(new Rel.Fence(groups, false), Rel.concat(entering, more));
           }
           case Rel.Extend extend ->
