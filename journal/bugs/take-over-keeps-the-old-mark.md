@@ -10,4 +10,6 @@
 
 **Cost.** That entry needs level 4, so another folder cannot take over until the upgrade is finalized. The backup itself is whole.
 
-**Test.** `BackupGuardsTest.aFolderThatTakesOver…`.
+**The same mistake elsewhere,** which that tester read in the code: a run that found the awaited folder damaged left its marks, so a retention went on expiring rows that only the damaged file had. Such a run now clears them by the same entry.
+
+**Tests.** `BackupGuardsTest.aFolderThatTakesOver…` and `aFolderThatIsFoundDamaged…`.

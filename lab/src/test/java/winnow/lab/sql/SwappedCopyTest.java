@@ -189,6 +189,15 @@ class SwappedCopyTest {
         .hasMessageContaining("lacks the rows");
   }
 
+  /** As after a fill that failed at its commit. */
+  @Test
+  void aCopyWithoutRowsIsToldToCatchUpFromTheStart() throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY + "SELECT * FROM t@ WHERE id < 0");
+    run(feed, "INSERT INTO t@ VALUES (2)");
+
+    assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("_seq >= 0 ");
+  }
+
   @Test
   void aCopyThatIsOnlyKeptHindersNoLaterSwap() throws SQLException {
     run(admin, "DROP VIEW v@;" + COPY.replace("next", "kept") + "TABLE t@");

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.cluster.ledger.LedgerState;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.ProcessCluster;
@@ -85,6 +87,29 @@ class BackupGuardsTest {
 
     assertExpiryWaits("t");
     execute(db, "ALTER TABLE t EXPIRE BEFORE " + began);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*.part", "contents"})
+  void aFolderThatIsFoundDamagedLetsNoMoreRowsExpire(String files) throws Exception {
+    create("WITH (expire_after_backup = on)");
+    insert("t", 1, 1);
+    run("backup", backup);
+    try (var damaged = Files.newDirectoryStream(backup, files)) {
+      for (Path file : damaged) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+
+    assertThat(Commands.run(node.endpoints(), "backup", backup))
+        .contains("keeps all rows")
+        .endsWith("exit 1");
+
+    assertExpiryWaits("t");
+    run("backup", dir.resolve("new"), "--take-over");
+    expire("t");
   }
 
   @Test

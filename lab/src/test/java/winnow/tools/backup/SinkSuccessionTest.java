@@ -28,6 +28,8 @@ import winnow.node.EmbeddedNode;
 /** A later sink in an earlier one's target writes each winner once, or stops. */
 class SinkSuccessionTest {
   private static final String EMPTY = "CREATE TABLE next (id int PRIMARY KEY)";
+  private static final String VERSIONED =
+      "CREATE TABLE next (id int, leg int, PRIMARY KEY (id, leg))";
   private static final String COPY = "CREATE TABLE next (PRIMARY KEY (id)) AS SELECT * FROM t";
   private static final String SWAP = "ALTER TABLE t RENAME TO old; ALTER TABLE next RENAME TO t";
   private static final String DROP_SWAP = "DROP TABLE t; ALTER TABLE next RENAME TO t";
@@ -120,6 +122,50 @@ class SinkSuccessionTest {
     }
 
     assertThat(written()).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "|"})
+  void aSecondRowThatIsMadeOfOneOldRowIsNotTakenForACopy(String between) throws Exception {
+    run(
+        VERSIONED
+            + "| INSERT INTO next SELECT id, 1 FROM t"
+            + between
+            + "INSERT INTO next SELECT id, 2 FROM t WHERE id = 1 |"
+            + SWAP);
+
+    assertThat(create("")).contains("nothing shows which rows");
+  }
+
+  @Test
+  void aCopyWithALongerKeyMayCatchUp() throws Exception {
+    run("ALTER TABLE t ADD leg int");
+    long next = number(db, "SELECT watermark()");
+    run(VERSIONED + "| INSERT INTO next SELECT id, 1 FROM t");
+    run("INSERT INTO t VALUES (3)");
+    assertThat(outcome()).isEmpty();
+    run("INSERT INTO next SELECT id, 1 FROM t WHERE _seq >= " + next + "|" + SWAP);
+
+    assertThat(create("")).isEmpty();
+  }
+
+  @Test
+  void oldRowsAreRefusedBeforeASinkWithAStartHasReachedItsTarget() throws Exception {
+    run(COPY + " WHERE id = 1;" + SWAP + "| DROP SINK s");
+    run(lakes.sink("s", "t", "lake" + lakeNumber, ", start latest, enabled false"));
+
+    assertThatThrownBy(() -> run("INSERT INTO t TABLE old")).hasMessageContaining("twice");
+  }
+
+  @Test
+  void oldRowsAreRefusedAfterARenameToo() throws Exception {
+    run(COPY + " WHERE id = 1;" + SWAP);
+    assertThat(create("")).isEmpty();
+    run(COPY + "|" + DROP_SWAP);
+    assertThat(create("")).isEmpty();
+    run("DROP SINK s | ALTER TABLE t RENAME TO staging");
+
+    assertThatThrownBy(() -> run("INSERT INTO staging TABLE old")).hasMessageContaining("twice");
   }
 
   @Test

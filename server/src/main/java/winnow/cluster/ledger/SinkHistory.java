@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.NameHistory;
 
 /**
  * What a later sink must know to go on in the target of an earlier one. It is kept in catalog
@@ -124,13 +126,17 @@ public final class SinkHistory {
 
   /**
    * Whether a sink of the table may have taken over a target with the source's rows, directly or
-   * through other tables that had this name. Of a dropped table that is no longer known.
+   * through other tables that had this name or another of the table's. Of a dropped table that is
+   * no longer known.
    */
   public static boolean mayHaveInherited(Catalog catalog, long table, String name, long source) {
     boolean mayHaveGoneOn =
         catalog.table(table) == null || !catalog.properties(of(table) + "after/").isEmpty();
+    NameHistory names = catalog.objects().past().names();
     return hasGoneOnAfter(catalog, table, source)
-        || (mayHaveGoneOn && catalog.objects().past().names().hasMeant(name, source));
+        || (mayHaveGoneOn
+            && Stream.concat(Stream.of(name), names.namesOf(table))
+                .anyMatch(its -> names.hasMeant(its, source)));
   }
 
   /** A number, at most the watermark, below which lie all of a table's rows below the watermark. */

@@ -25,7 +25,9 @@ import java.util.stream.Collectors;
 import winnow.base.host.DiskClaim;
 import winnow.base.host.LocalDisk;
 import winnow.base.host.Presence;
+import winnow.base.row.SqlState;
 import winnow.base.row.Table;
+import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.AwaitedFolder;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.ExpiryBound;
@@ -126,7 +128,7 @@ public final class Backup {
   private boolean save(CountedCut counted, FolderName folderName) throws SQLException, IOException {
     BackupCut cut = counted.cut();
     BackupFolder runs = new BackupFolder(folder, new ClusterHistory(crew.control()));
-    BackupManifest earlier = runs.begin(cut);
+    BackupManifest earlier = begin(runs, cut, folderName);
     String name = folderName.forRun(earlier, cut.catalog());
     List<Span> missing = BackupPlan.missing(crew, earlier, cut);
     Catalog later = look().catalog();
@@ -163,6 +165,33 @@ public final class Backup {
     }
     out.flush();
     return true;
+  }
+
+  /** If the awaited folder turns out unfit, no more rows may expire on the strength of it. */
+  private BackupManifest begin(BackupFolder runs, BackupCut cut, FolderName name)
+      throws SQLException, IOException {
+    try {
+      return runs.begin(cut);
+    } catch (WinnowException unfit) {
+      if (List.of(SqlState.BAD_FILE, SqlState.DATA_CORRUPTED).contains(unfit.state())
+          && name.present().equals(AwaitedFolder.in(cut.catalog()))) {
+        withdraw(cut, name.present());
+      }
+      throw unfit;
+    }
+  }
+
+  /** It hands over to a name that no folder has. */
+  private void withdraw(BackupCut cut, String name) throws IOException {
+    String call = BackupCalls.of("backup_finish", cut.cluster(), 0, 0, name + ", found unfit", 1);
+    try {
+      crew.ask(open -> BackupCalls.answer(open, call, row -> row.getString(1)));
+      out.println("expire_after_backup now keeps all rows, until a backup says --take-over.");
+    } catch (SQLException refused) {
+      out.println(
+          "Warning: rows that only this folder had may still expire: " + refused.getMessage());
+    }
+    out.flush();
   }
 
   private long sum(long table, ToLongFunction<Part> value) {

@@ -26,6 +26,10 @@ record FolderName(Path folder, FileChannel lock) {
       lock.write(StandardCharsets.UTF_8.encode(UUID.randomUUID().toString()), 0);
       lock.force(true);
     }
+    return present();
+  }
+
+  String present() throws IOException {
     byte[] id = Channels.newInputStream(lock.position(0)).readAllBytes();
     String marks =
         new String(id, StandardCharsets.UTF_8)

@@ -5,15 +5,18 @@ import static java.util.stream.Collectors.joining;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import winnow.base.row.Field;
 import winnow.base.row.Kind;
 import winnow.base.row.Table;
@@ -48,18 +51,27 @@ public final class Schema {
   private static Column column(ResultSet row) throws SQLException {
     Type type =
         new Type(kind(row.getInt("type_oid")), row.getInt("precision"), row.getInt("scale"));
-    // Nodes of 0.7.0 have the watermark in its place.
-    int last = row.findColumn("key_position") + 1;
-    boolean tells = row.getMetaData().getColumnName(last).equals(TableOption.TIME_OF_DAY.sqlName());
+    String spelling = ifListed(row, TableOption.TIME_OF_DAY.sqlName());
     Field field =
         new Field(row.getString("name"), type, row.getBoolean("not_null"))
-            .withDefault(tells ? row.getString("default_value") : null);
+            .withDefault(ifListed(row, "default_value"));
     return new Column(
         row.getLong("table_id"),
         row.getString("table_name"),
         field,
         row.getInt("key_position"),
-        tells ? row.getString(last) : TimeSpelling.UNKNOWN.word());
+        Objects.requireNonNullElse(spelling, TimeSpelling.UNKNOWN.word()));
+  }
+
+  /** Nodes of earlier releases lack some columns. */
+  private static @Nullable String ifListed(ResultSet row, String column) throws SQLException {
+    ResultSetMetaData listed = row.getMetaData();
+    for (int at = 1; at <= listed.getColumnCount(); at++) {
+      if (listed.getColumnName(at).equals(column)) {
+        return row.getString(at);
+      }
+    }
+    return null;
   }
 
   private static Kind kind(int oid) {

@@ -17,8 +17,8 @@ import winnow.cluster.ledger.Ledger;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.SinkHistory;
 import winnow.cluster.ledger.SinkHistory.Copy;
+import winnow.cluster.ledger.StoredSink;
 import winnow.cluster.ledger.catalog.Catalog;
-import winnow.query.engine.QueryEngine;
 import winnow.query.rewrite.KeptWinners;
 
 /**
@@ -26,9 +26,12 @@ import winnow.query.rewrite.KeptWinners;
  * keeps them apart from fed ones, since that sink's target has them already.
  *
  * @param copies whose ends are not known yet
+ * @param widened for a table with a longer key than its source's, from which number on it was read.
+ *     A row that is copied there twice can win twice, and the second is new to the target.
  */
-record CopiesForSinks(PMap<CopiesForSinks.Pair, Copy> copies) {
-  static final CopiesForSinks NONE = new CopiesForSinks(HashTreePMap.empty());
+record CopiesForSinks(
+    PMap<CopiesForSinks.Pair, Copy> copies, PMap<CopiesForSinks.Pair, Long> widened) {
+  static final CopiesForSinks NONE = new CopiesForSinks(HashTreePMap.empty(), HashTreePMap.empty());
 
   /** Of one pair of tables. A table that is filled for ever must not grow the ledger for ever. */
   private static final int MOST_COPIES = 1_000;
@@ -36,34 +39,40 @@ record CopiesForSinks(PMap<CopiesForSinks.Pair, Copy> copies) {
   record Pair(long table, long source) {}
 
   /**
-   * After so many rows of a query, which read at this watermark, have gone into a table.
+   * The rows that a query has given.
    *
-   * @param kept what is known of those rows
+   * @param firstSeq it read none below this
    */
-  CopiesForSinks after(
-      Table target,
-      QueryEngine.Prepared query,
-      KeptWinners kept,
-      long rows,
-      long watermark,
-      LedgerState state) {
+  record Rows(Set<Long> sources, KeptWinners kept, long count, long firstSeq, long watermark) {}
+
+  /** After these rows have gone into a table. */
+  CopiesForSinks after(Table target, Rows rows, LedgerState state) {
     PMap<Pair, Copy> all = copies;
+    PMap<Pair, Long> allWidened = widened;
     // A table's own rows lose in it, so what wins of them is new.
-    Set<Long> others = Sets.difference(query.rowSources(), Set.of(target.id()));
-    for (long read : rows == 0 ? Set.<Long>of() : others) {
-      for (long origin : SinkHistory.originsOf(state.catalog(), read)) {
+    Set<Long> others = Sets.difference(rows.sources, Set.of(target.id()));
+    for (long read : rows.count == 0 ? Set.<Long>of() : others) {
+      Table source = state.catalog().table(read);
+      boolean widens = source == null || target.key().size() > source.key().size();
+      for (long origin :
+          Sets.difference(SinkHistory.originsOf(state.catalog(), read), Set.of(target.id()))) {
         Pair pair = new Pair(target.id(), origin);
         Copy before = all.getOrDefault(pair, new Copy(0, 0, 0));
-        if (origin == read && kept.hasOnlyRowsOf(read) && isKnown(before)) {
-          long end = Math.max(before.sourceEndSeq(), SinkHistory.endOfRows(state, read, watermark));
-          all = all.plus(pair, new Copy(before.rows() + rows, 0, end));
+        boolean mayRepeat = widens && rows.firstSeq < before.sourceEndSeq();
+        if (origin == read && rows.kept.hasOnlyRowsOf(read) && isKnown(before) && !mayRepeat) {
+          long end =
+              Math.max(before.sourceEndSeq(), SinkHistory.endOfRows(state, read, rows.watermark));
+          all = all.plus(pair, new Copy(before.rows() + rows.count, 0, end));
+          allWidened =
+              widens && !allWidened.containsKey(pair)
+                  ? allWidened.plus(pair, rows.firstSeq)
+                  : allWidened;
         } else {
           all = all.plus(pair, Copy.UNKNOWN);
         }
       }
     }
-    return new CopiesForSinks(
-        all.minusAll(all.keySet().stream().filter(pair -> pair.table == pair.source).toList()));
+    return new CopiesForSinks(all, allWidened);
   }
 
   /**
@@ -103,8 +112,9 @@ record CopiesForSinks(PMap<CopiesForSinks.Pair, Copy> copies) {
     try {
       WinnowException.await(propose(ledger, begun));
       if (checked) {
-        copies.keySet().forEach(pair -> requireNoSink(ledger.state().catalog(), seen, pair));
+        copies.keySet().forEach(pair -> requireNoSink(ledger.state(), seen, pair));
       }
+      counted.removeIf(pair -> mayRepeatAnother(ledger.state().catalog(), pair));
       endSeq = commit.getAsLong();
     } catch (WinnowException failure) {
       if (!failure.state().equals(SqlState.OUTCOME_UNKNOWN)) {
@@ -122,10 +132,33 @@ record CopiesForSinks(PMap<CopiesForSinks.Pair, Copy> copies) {
         .storing(pair.table, pair.source, number);
   }
 
-  private static void requireNoSink(Catalog real, Catalog seen, Pair pair) {
+  /** This transaction's own copy is one of the unknown ones. */
+  private boolean mayRepeatAnother(Catalog catalog, Pair pair) {
+    Long firstSeq = widened.get(pair);
+    return firstSeq != null
+        && SinkHistory.copies(catalog, pair.table, pair.source).stream()
+                .filter(copy -> !isKnown(copy) || copy.sourceEndSeq() > firstSeq)
+                .count()
+            > 1;
+  }
+
+  /**
+   * A sink that was told where to start will go on there, whatever its target turns out to have.
+   */
+  private static boolean isAboutToGoOn(StoredSink sink, long table) {
+    StoredSink.Settings settings = sink.settings();
+    return settings.table() == table
+        && sink.progress().targetId().isEmpty()
+        && sink.progress().position() > 0
+        && !settings.resumes()
+        && !settings.hasStartToCheck();
+  }
+
+  private static void requireNoSink(LedgerState real, Catalog seen, Pair pair) {
     Table table = seen.table(pair.table);
     if (table != null
-        && SinkHistory.mayHaveInherited(real, pair.table, table.name(), pair.source)) {
+        && (SinkHistory.mayHaveInherited(real.catalog(), pair.table, table.name(), pair.source)
+            || real.sinks().values().stream().anyMatch(sink -> isAboutToGoOn(sink, pair.table)))) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
           "these rows could reach the target of a sink of \"%s\" twice, since they come from an earlier table whose rows it has"

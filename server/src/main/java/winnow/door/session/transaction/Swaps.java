@@ -53,11 +53,15 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
         }
         String lack = copy.lack(before);
         if (lack != null) {
+          // A link is stored before its rows, which may then have failed.
+          boolean isEmpty =
+              before.catalog().table(link.copy()) != null
+                  && !new TableCopy(link.copy(), "", 0).hasLaterRows(before);
           throw new WinnowException(
               SqlState.WRONG_STATE,
               cannotGiveWay(source.name(), nameOfCopy(link)) + ", which lacks " + lack,
               "Stop the feeds, and add the rows with _seq >= %d to the copy. To go on without what it lacks, SET winnow.check_copies = off."
-                  .formatted(link.watermark()));
+                  .formatted(isEmpty ? 0 : link.watermark()));
         }
         copies.add(copy);
       }

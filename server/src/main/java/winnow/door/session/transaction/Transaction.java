@@ -123,18 +123,20 @@ public final class Transaction {
       long wholeFrom,
       long readAt,
       LedgerState readIn) {
-    LedgerState state = node.ledger().state();
+    long firstSeq = query.tail() == null ? 0 : wholeFrom;
+    var given =
+        new CopiesForSinks.Rows(query.rowSources(), query.keptWinners(), count, firstSeq, readAt);
     copied =
         copied.with(
             copied.added().afterCopy(copy, query, wholeFrom, readAt, readIn),
-            copied.forSinks().after(copy, query, query.keptWinners(), count, readAt, state));
+            copied.forSinks().after(copy, given, node.ledger().state()));
   }
 
   /** Notes that a query has given a value for the key of one of a table's new rows. */
   public void noteKeyFrom(QueryEngine.Prepared query, Table table, long readAt) {
-    CopiesForSinks copies =
-        copied.forSinks().after(table, query, KeptWinners.NONE, 1, readAt, node.ledger().state());
-    copied = copied.with(copied.added(), copies);
+    var given = new CopiesForSinks.Rows(query.rowSources(), KeptWinners.NONE, 1, 0, readAt);
+    copied =
+        copied.with(copied.added(), copied.forSinks().after(table, given, node.ledger().state()));
   }
 
   /** Whether another connection has dropped a column that its reads or its earlier rows have. */
