@@ -114,6 +114,8 @@ final class BrokerLink implements AutoCloseable {
   }
 
   private void connect(Node broker) throws IOException {
+    // A consumer on this thread may have been refused before.
+    var _ = AnswerLimit.takeRefusedBytes();
     // A broker that enforces a quota has answered, and said how long to keep from asking again.
     long throttledMillis = client.throttleDelayMs(broker, TIME.milliseconds());
     if (throttledMillis > 0) {

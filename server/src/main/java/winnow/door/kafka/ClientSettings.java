@@ -8,7 +8,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import winnow.door.definition.KafkaConnection;
 
-/** The settings of Kafka's clients. */
+/** The settings of Kafka's clients. Each is made from these, and so after {@link AnswerLimit}. */
 final class ClientSettings {
   /** How long a sink's call waits for the brokers. */
   static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -18,6 +18,10 @@ final class ClientSettings {
 
   /** For so long at most, a lost writer that has no successor holds back the topic's consumers. */
   private static final int TRANSACTION_MILLIS = 60_000;
+
+  static {
+    AnswerLimit.install();
+  }
 
   private ClientSettings() {}
 
@@ -58,7 +62,7 @@ final class ClientSettings {
     return settings;
   }
 
-  private static Map<String, Object> common(KafkaConnection connection, String brokers) {
+  static Map<String, Object> common(KafkaConnection connection, String brokers) {
     Map<String, Object> settings = new HashMap<>();
     settings.put("bootstrap.servers", brokers);
     settings.put("enable.metrics.push", false);

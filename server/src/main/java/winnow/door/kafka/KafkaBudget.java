@@ -37,13 +37,10 @@ final class KafkaBudget implements org.apache.kafka.common.memory.MemoryPool, Au
 
   /** Kafka's client swallows what {@link #tryAllocate} throws, and reports a broken connection. */
   void explainFailure() {
-    int refused = refusedBytes;
+    int refused = Math.max(refusedBytes, AnswerLimit.takeRefusedBytes());
     refusedBytes = 0;
     if (refused > 0) {
-      throw new IllegalStateException(
-          "the broker sent an answer of "
-              + refused
-              + " bytes, for which this node has no room. Check the port, the option tls, and --memory");
+      throw new IllegalStateException(AnswerLimit.refusal(refused));
     }
   }
 

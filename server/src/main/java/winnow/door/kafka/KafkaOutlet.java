@@ -69,7 +69,7 @@ public final class KafkaOutlet implements SinkOutlet {
         node.host().memoryBytes() < SMALL_HEAP_BYTES ? SMALL_NODE_BUFFER_BYTES : BUFFER_BYTES;
   }
 
-  /** Kafka's producer would allocate whatever a wrong port answers, so it comes only after this. */
+  /** Asks a broker at once, since Kafka's producer would not say what is wrong with a port. */
   public static SinkOutlet open(
       Sessions node, SecretKeeper secrets, StoredSink.Settings settings, StoredSink.Topic target)
       throws IOException {
