@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.base.host.DiskFile;
 import winnow.base.row.Batch;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.KeyEncoding;
@@ -218,6 +219,38 @@ class LostEntriesTest {
 
     t.write(0, 2000, 2);
     assertThat(t.winners()).isEqualTo(values(1000, 2000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"120000, false", "900000, true"})
+  void keysThatADiskMisreadsAreGivenUpOnlyIfThatLasts(long millis, boolean givenUp) {
+    KeyedTable t = new KeyedTable(9, 1, SETTINGS);
+    t.write(0, 1000, 1);
+    closeExtents(t);
+    t.world.runFor(5_000);
+    SimDisk disk = t.node(0).disk();
+    t.node(0).kill();
+    disk.names().stream().filter(name -> name.startsWith("keys/")).toList().forEach(disk::lose);
+    String segment =
+        disk.names().stream().filter(name -> name.startsWith("segments/")).findAny().orElseThrow();
+    SimDisk sound = disk.copy();
+    try (DiskFile file = disk.mount().open(segment)) {
+      file.write(0, new byte[(int) file.size()], 0, (int) file.size());
+      file.sync();
+    }
+    t.node(0).start();
+    t.world.runFor(millis);
+
+    assertThat(t.state().catalog().objects().lifetimeOf(t.table.id()).keysLost())
+        .isEqualTo(givenUp);
+    if (!givenUp) {
+      t.node(0).kill();
+      t.node(0).restore(sound);
+      t.node(0).start();
+      t.world.runFor(10_000);
+      t.write(0, 2000, 2);
+      assertThat(t.winners()).isEqualTo(values(1000, 2000));
+    }
   }
 
   /** Leaves all nodes stopped, with a table that has the key 0 and no file. */
