@@ -4,7 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +38,8 @@ final class SilentZones {
       return Lane.QUICK;
     }
   }
+
+  private record Call(int node, CompletableFuture<?> answer) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(SilentZones.class);
   private static final int HINT_LEVEL = 4;
@@ -74,9 +76,7 @@ final class SilentZones {
   /** When a neighbour last found each zone silent. */
   private final Map<String, Long> hintedMillis = new ConcurrentHashMap<>();
 
-  /** The calls that await an answer, each with the node that was called. */
-  private final Map<CompletableFuture<?>, Integer> open =
-      Collections.synchronizedMap(new LinkedHashMap<>());
+  private final Set<Call> open = Collections.synchronizedSet(new LinkedHashSet<>());
 
   SilentZones(Host host, Ledger ledger, Loop loop) {
     this.host = host;
@@ -113,24 +113,19 @@ final class SilentZones {
    * Safe from any thread.
    */
   void watch(int node, CompletableFuture<?> answer) {
-    open.put(answer, node);
-    var _ = answer.whenComplete((_, _) -> open.remove(answer));
-  }
-
-  private static WinnowException silence(int node) {
-    return new WinnowException(SqlState.UNAVAILABLE, "the zone of node " + node + " is silent");
+    Call call = new Call(node, answer);
+    open.add(call);
+    var _ = answer.whenComplete((_, _) -> open.remove(call));
   }
 
   private void failCalls() {
-    List<Map.Entry<CompletableFuture<?>, Integer>> lost;
-    synchronized (open) {
-      lost =
-          open.entrySet().stream()
-              .filter(call -> include(call.getValue()))
-              .map(Map.Entry::copyOf)
-              .toList();
+    for (Call call : open.toArray(new Call[0])) {
+      if (include(call.node)) {
+        call.answer.completeExceptionally(
+            new WinnowException(
+                SqlState.UNAVAILABLE, "the zone of node " + call.node + " is silent"));
+      }
     }
-    lost.forEach(call -> call.getKey().completeExceptionally(silence(call.getValue())));
   }
 
   private void takeHint(Hint hint) {
