@@ -26,7 +26,10 @@ Its entry, `LoseKeys`, is a fence. Rows of the table that were numbered and not 
 
 **Cost.** The table is then beyond repair in place, so a file that is there but damaged is first tried for ten minutes. Its waiting rows never show, and some may have been acknowledged, which takes 10 to 60 s without a verdict. It needs level 4.
 
-**Two holes in the first version.** If the lost rows had no verdicts themselves, their round lacked its count, and stood even after a drop. Their holders now give `PlaceholderKeys` for them.
+**It first needed no operator, and that lost rows.** The tester of these fixes (a model) gave a lone node a sector that failed for seconds, or hid its logs at one start. Four seconds later the table was given up, with a row that had been acknowledged meanwhile.
+Before, the node had recovered by itself. My wrong guess was that the word of all holders proves a loss. The step now also needs `ledger.accept_damage` on every copy's node, as `withoutAnOperatorsWord…` shows.
+
+**Two more holes in the first version.** If the lost rows had no verdicts themselves, their round lacked its count, and stood even after a drop. Their holders now give `PlaceholderKeys` for them.
 And a checkpoint reads no row through a query, so it would have saved the doubted verdicts for a restore to show. A backup's cut now checks for doubt.
 
 **Tests.** `LostEntriesTest.theKeysOfAStubServeUntilItsRowsExpireAgain`, `otherTablesAreJudgedAfterADropIsLost`, `aResendOfALostKey…`, `lostRowsThatHadNoVerdicts…` and `keysAreNotGivenUpWhileAHolderIsAway`.

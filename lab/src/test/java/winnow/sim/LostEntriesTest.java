@@ -35,6 +35,8 @@ import winnow.verdict.index.Sought;
 /** The ledger goes back, and the nodes keep the files that followed from what it has lost. */
 class LostEntriesTest {
   private static final Map<String, String> SETTINGS = Map.of("index.checkpointMillis", "500");
+  private static final Map<String, String> ACCEPTING =
+      Map.of("index.checkpointMillis", "500", "ledger.accept_damage", "1");
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -128,7 +130,7 @@ class LostEntriesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 7})
   void otherTablesAreJudgedAfterADropIsLost(int nodes) {
-    KeyedTable t = new KeyedTable(6, nodes, SETTINGS);
+    KeyedTable t = new KeyedTable(6, nodes, ACCEPTING);
     Table gone = loseADrop(t);
     t.world.nodes().forEach(SimNode::start);
     t.world.runFor(10_000);
@@ -146,7 +148,7 @@ class LostEntriesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aResendOfALostKeyIsNeitherAcknowledgedNorShown(int nodes) {
-    KeyedTable t = new KeyedTable(6, nodes, SETTINGS);
+    KeyedTable t = new KeyedTable(6, nodes, ACCEPTING);
     Table gone = loseADrop(t);
     long before = t.state().watermark();
     t.world.nodes().forEach(SimNode::start);
@@ -166,7 +168,8 @@ class LostEntriesTest {
   @ParameterizedTest
   @CsvSource({"1, 0", "3, 0", "1, 1", "3, 1"})
   void lostRowsThatHadNoVerdictsHoldUpNoOtherTable(int nodes, int judgedRows) {
-    KeyedTable t = new KeyedTable(8, nodes, Map.of("order.previewRows", "0"));
+    KeyedTable t =
+        new KeyedTable(8, nodes, Map.of("order.previewRows", "0", "ledger.accept_damage", "1"));
     long id =
         t.world
             .consensus()
@@ -200,7 +203,7 @@ class LostEntriesTest {
 
   @Test
   void keysAreNotGivenUpWhileAHolderIsAway() {
-    KeyedTable t = new KeyedTable(7, 3, SETTINGS);
+    KeyedTable t = new KeyedTable(7, 3, ACCEPTING);
     t.write(0, 1000, 1);
     closeExtents(t);
     t.world.runFor(5_000);
@@ -224,7 +227,7 @@ class LostEntriesTest {
   @ParameterizedTest
   @CsvSource({"120000, false", "900000, true"})
   void keysThatADiskMisreadsAreGivenUpOnlyIfThatLasts(long millis, boolean givenUp) {
-    KeyedTable t = new KeyedTable(9, 1, SETTINGS);
+    KeyedTable t = new KeyedTable(9, 1, ACCEPTING);
     t.write(0, 1000, 1);
     closeExtents(t);
     t.world.runFor(5_000);
@@ -251,6 +254,38 @@ class LostEntriesTest {
       t.write(0, 2000, 2);
       assertThat(t.winners()).isEqualTo(values(1000, 2000));
     }
+  }
+
+  @Test
+  void withoutAnOperatorsWordFilesThatAreGoneMayComeBack() {
+    KeyedTable t = new KeyedTable(10, 1, SETTINGS);
+    t.write(0, 1000, 1);
+    closeExtents(t);
+    t.world.runFor(5_000);
+    SimNode node = t.node(0);
+    node.kill();
+    Map<String, byte[]> away = new TreeMap<>();
+    for (String name : node.disk().names()) {
+      if (name.startsWith("segments/")) {
+        away.put(name, node.disk().mount().readAll(name));
+      }
+      if (name.startsWith("segments/") || name.startsWith("keys/")) {
+        node.disk().lose(name);
+      }
+    }
+    node.start();
+    t.world.runFor(10_000);
+    Batch row = Batch.of(LongColumn.of(1000), LongColumn.of(2));
+    var written = t.services(node).ingest().write(1, t.table, row);
+    t.world.runFor(900_000);
+    assertThat(written).isCompleted();
+
+    node.kill();
+    away.forEach(node.disk().mount()::replace);
+    node.start();
+    t.world.runFor(10_000);
+
+    assertThat(t.winners()).isEqualTo(values(1000, 1001));
   }
 
   /** Leaves all nodes stopped, with a table that has the key 0 and no file. */

@@ -118,7 +118,8 @@ class BackupPastTest {
         Connection db = old.connect(0)) {
       execute(db, "CREATE TABLE t (id int PRIMARY KEY)");
       while (rows == 0 || old.ledger().state().timeline().recent().getLast().rounds() == null) {
-        execute(db, "INSERT INTO t VALUES (%d), (%d)".formatted(rows++, rows++));
+        execute(db, "INSERT INTO t VALUES (%d), (%d)".formatted(rows, rows + 1));
+        rows += 2;
       }
       assertThat(run(old.endpoints(), "backup", dir.resolve("backup"))).endsWith("exit 0");
     }

@@ -139,8 +139,9 @@ public final class SegmentWorkers {
               return false;
             }
             Segment made = (Segment) segment.rows();
+            boolean onlyKeys = made.isStub() && Freezer.isFreed(state, extent);
             boolean agree =
-                made.isStub() && Freezer.isFreed(state, extent)
+                onlyKeys
                     ? Comparison.agree(log, made, Ints.toArray(extent.key()))
                     : Comparison.agree(log, made);
             if (!agree || !built.describes(segment)) {

@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Loop;
 import winnow.base.host.Network;
+import winnow.base.host.Setting;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.KeyMap;
@@ -24,6 +25,9 @@ import winnow.verdict.shard.Messages.StuckOnLoss;
  * Finds keys that are gone from every copy of their range and from every holder of their rows. No
  * index could be rebuilt past them, so the leader has the index go on without their table. A copy
  * or a holder that is silent may have them, and is waited for.
+ *
+ * <p>No node can tell a file that is gone from one that will be back, and the step cannot be
+ * undone. So a copy reports only if an operator has started its node to accept damage.
  */
 final class LostKeys {
   private static final Logger LOG = LoggerFactory.getLogger(LostKeys.class);
@@ -107,6 +111,7 @@ final class LostKeys {
     Long table = shard.stuckOnTable(context.ledger().state());
     int leader = context.ledger().leader();
     if (table != null
+        && context.host().settings().getLong(Setting.LEDGER_ACCEPT_DAMAGE) != 0
         && leader != Network.NOBODY
         && context.ledger().state().releases().level() >= LoseKeys.LEVEL) {
       context.network().send(leader, new StuckOnLoss(shard.name.range(), table));
