@@ -24,10 +24,11 @@ Its entry, `LoseKeys`, is a fence. Rows of the table that were numbered and not 
 | A mark in each index, and none in the ledger | One row of the table would hold its round again. |
 | Taking the mark back when the files return | Every index would have to be rebuilt, and the rows that passed unjudged could not be judged again. |
 
-**Cost.** The table is then beyond repair in place, so a file that is there but damaged is first tried for ten minutes. Its waiting rows never show, and some may have been acknowledged, which takes 10 to 60 s without a verdict. It needs level 4.
+**Cost.** The table is then beyond repair in place. Its waiting rows never show, and some may have been acknowledged, which takes 10 to 60 s without a verdict. It needs level 4.
 
 **It first needed no operator, and that lost rows.** The tester of these fixes (a model) gave a lone node a sector that failed for seconds, or hid its logs at one start. Four seconds later the table was given up, with a row that had been acknowledged meanwhile.
 Before, the node had recovered by itself. My wrong guess was that the word of all holders proves a loss. The step now also needs `ledger.accept_damage` on every copy's node, as `withoutAnOperatorsWord…` shows.
+And a file that exists is never given up, however it reads. Trying it for ten minutes came first, but that let a wait decide.
 
 **Two more holes in the first version.** If the lost rows had no verdicts themselves, their round lacked its count, and stood even after a drop. Their holders now give `PlaceholderKeys` for them.
 And a checkpoint reads no row through a query, so it would have saved the doubted verdicts for a restore to show. A backup's cut now checks for doubt.

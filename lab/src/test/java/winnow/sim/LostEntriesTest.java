@@ -224,9 +224,8 @@ class LostEntriesTest {
     assertThat(t.winners()).isEqualTo(values(1000, 2000));
   }
 
-  @ParameterizedTest
-  @CsvSource({"120000, false", "900000, true"})
-  void keysThatADiskMisreadsAreGivenUpOnlyIfThatLasts(long millis, boolean givenUp) {
+  @Test
+  void keysThatADiskMisreadsAreNeverGivenUp() {
     KeyedTable t = new KeyedTable(9, 1, ACCEPTING);
     t.write(0, 1000, 1);
     closeExtents(t);
@@ -242,18 +241,15 @@ class LostEntriesTest {
       file.sync();
     }
     t.node(0).start();
-    t.world.runFor(millis);
+    t.world.runFor(900_000);
 
-    assertThat(t.state().catalog().objects().lifetimeOf(t.table.id()).keysLost())
-        .isEqualTo(givenUp);
-    if (!givenUp) {
-      t.node(0).kill();
-      t.node(0).restore(sound);
-      t.node(0).start();
-      t.world.runFor(10_000);
-      t.write(0, 2000, 2);
-      assertThat(t.winners()).isEqualTo(values(1000, 2000));
-    }
+    t.node(0).kill();
+    t.node(0).restore(sound);
+    t.node(0).start();
+    t.world.runFor(10_000);
+
+    t.write(0, 2000, 2);
+    assertThat(t.winners()).isEqualTo(values(1000, 2000));
   }
 
   @Test

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import winnow.base.host.Loop;
@@ -19,9 +18,6 @@ import winnow.cluster.ledger.Holding;
 final class Losses {
   /** One failure may come from asking for a file that the others have just replaced. */
   private static final int FAILURES_UNTIL_LOST = 2;
-
-  /** These take about ten minutes. A disk that gives wrong bytes may give right ones again. */
-  private static final int FAILURES_UNTIL_DAMAGE_STAYS = 40;
 
   private record Id(long table, long extent) {
     Id(Holding holding) {
@@ -62,23 +58,15 @@ final class Losses {
             loop);
   }
 
-  /**
-   * Returns those of the lacked holdings that are lost for good.
-   *
-   * @param isGone whether this node has no file of it at all
-   */
-  List<Holding> survey(List<Holding> lacked, Predicate<Holding> isGone) {
+  /** Returns those of the lacked holdings that are lost. */
+  List<Holding> survey(List<Holding> lacked) {
     Set<Id> ids = lacked.stream().map(Id::new).collect(Collectors.toSet());
     failuresInARow.keySet().retainAll(ids);
     List<Holding> lost =
-        lacked.stream().filter(one -> failures(one) >= FAILURES_UNTIL_LOST).toList();
+        lacked.stream()
+            .filter(one -> failuresInARow.getOrDefault(new Id(one), 0) >= FAILURES_UNTIL_LOST)
+            .toList();
     tables = lost.stream().map(Holding::table).distinct().toList();
-    return lost.stream()
-        .filter(one -> isGone.test(one) || failures(one) >= FAILURES_UNTIL_DAMAGE_STAYS)
-        .toList();
-  }
-
-  private int failures(Holding holding) {
-    return failuresInARow.getOrDefault(new Id(holding), 0);
+    return lost;
   }
 }

@@ -199,7 +199,7 @@ public final class Repair {
         moves.add(log);
       }
     }
-    store.noteLost(losses.survey(lacked, this::isGone));
+    store.noteLost(losses.survey(lacked));
     noteLacking(lacked);
     noteShortfall(beganPass);
     if (isJustBack(state.cluster())) {
@@ -321,11 +321,6 @@ public final class Repair {
         && (holding.form() == Holding.Form.PLACEMENT_GROUP
             ? archives.lacks(holding)
             : !store.extentFiles().hasSound(FileId.of(holding), holding.rows()));
-  }
-
-  private boolean isGone(Holding holding) {
-    return holding.form() != Holding.Form.PLACEMENT_GROUP
-        && !store.extentFiles().has(FileId.of(holding));
   }
 
   private boolean actsOn(Holding holding) {

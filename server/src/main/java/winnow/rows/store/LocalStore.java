@@ -164,6 +164,10 @@ public final class LocalStore implements Store {
 
   @Override
   public boolean isLost(long table, long extent) {
+    if (extentFiles.has(FileId.log(table, extent))
+        || !extentFiles.segmentsOf(table, extent).isEmpty()) {
+      return false;
+    }
     boolean archived = Holding.find(ledger.state(), table, extent) == null;
     return lost.stream()
         .filter(holding -> holding.table() == table)

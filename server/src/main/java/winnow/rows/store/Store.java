@@ -22,7 +22,9 @@ public interface Store {
   /** Says that reading this copy raised DATA_CORRUPTED, so that it is repaired. */
   void reportDamage(long table, long extent);
 
-  /** Whether this node lacks a sound copy, and has asked all other holders for one in vain. */
+  /**
+   * Whether this node has no file of it, not even a damaged one, and has asked all others in vain.
+   */
   default boolean isLost(long table, long extent) {
     return false;
   }

@@ -62,10 +62,7 @@ final class LostKeys {
 
   /** What a holder answers if it could not read a span's keys. */
   static WinnowException explain(WinnowException failure, Store store, Span span) {
-    boolean ofTheFile =
-        failure.state().equals(SqlState.DATA_CORRUPTED)
-            || failure.state().equals(SqlState.UNAVAILABLE);
-    return ofTheFile && store.isLost(span.table(), span.extent())
+    return store.isLost(span.table(), span.extent())
         ? new WinnowException(NO_COPY_LEFT, failure.getMessage())
         : failure;
   }
