@@ -123,6 +123,29 @@ class LargeClusterTest {
     assertThat(run.failedWrites).isZero();
   }
 
+  /** Keys that were handed to it as a corner have to go again, to a column that it has left. */
+  @Test
+  void aRoundThatIsLateWhileAMemberIsReplacedWaitsOnlyBriefly() {
+    ScaleRun run = new ScaleRun(1, 40, Map.of());
+    run.world.consensus().setSilenceMillis(100);
+    List<SimNode> lost =
+        run.state().cluster().seats().groups().subList(2, 6).stream()
+            .map(group -> run.world.member(group.getFirst()))
+            .toList();
+    run.keepOff(lost);
+    run.warmUp();
+    for (SimNode node : lost) {
+      int row = Seating.of(run.state().cluster()).rowOf(node.id());
+      run.world.runUntil(() -> run.state().order().nextRound() % 5 == row, 1_000);
+      node.kill();
+      run.world.runFor(250);
+      node.wipe();
+      node.start();
+      run.world.runFor(4_000);
+    }
+    assertThat(run.standstillMillis).isLessThan(1_500);
+  }
+
   /** They are of four rows and four columns, so most senders meet one. */
   @Test
   void pausedCornersOfSeveralRowsCostOneWaitTogether() {

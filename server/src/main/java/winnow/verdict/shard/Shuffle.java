@@ -1,6 +1,7 @@
 package winnow.verdict.shard;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -268,8 +269,14 @@ final class Shuffle {
     }
   }
 
+  /** Some of its addressees may have been retired since its round began, and so have no column. */
   private int hopOf(Item item) {
-    int node = item.to.nodes()[0];
+    int[] nodes = item.to.nodes();
+    int node =
+        Arrays.stream(nodes)
+            .filter(one -> context.routes().columnOf(one) >= 0)
+            .findFirst()
+            .orElse(nodes[0]);
     return context.routes().isDirect()
         ? node
         : context
