@@ -15,7 +15,7 @@
 | A scan read a value from disk, and then waited for its reservation. Seven waited at once. | It reserves before it reads more than 1 MiB. |
 | A merge read a run's next block while it still held the last. | It lets go first. |
 | A backup kept five forms of one row. | It drops each when the next is made. |
-| Spills, hash tables, freezing and scrubbing copy more than is reserved. | Before an array of over a 32nd of the heap they ask `HeapRoom` what is really free. A query waits, and is then refused. Freezing and scrubbing wait longer, and then go on. |
+| Spills, hash tables, freezing and scrubbing copy more than is reserved. | Before an array of over a 32nd of the heap they ask `HeapRoom` what is really free. A query waits, and is then refused. Freezing and scrubbing wait longer, and then [fail and try again](long-rows-end-a-crowded-node.md). |
 | Choosing a packing made an object for every 8 bytes of a value. | That packing is not tried for values over 1 MiB. |
 
 **A failed attempt.** With only the queries' copies checked, single statements passed. Thirteen at once over frozen rows still ended two
@@ -31,6 +31,6 @@ A block over 256 KiB is copied once more at each end. Fetches and pages have a n
 a backup. Raising the overdraft is no way out, since the heap itself is the limit. Operators would have to keep such values on disk.
 `FullHeapTest.theLeastAndGreatest…` is expected to fail.
 
-`HeapRoom` is asked only where a dump or a search showed a large array. Messages as they arrive, answers to clients and incoming rows
+`HeapRoom` is asked only where a dump or a search showed a large array. Answers to clients
 do not ask, and rely on 12 MB that it keeps spare. Pages that go through a relay are not withheld. So this is no proof that a heap
 cannot fill.

@@ -2,10 +2,13 @@ package winnow.base.host;
 
 import java.util.function.Supplier;
 import winnow.base.row.Effort;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 
 /**
  * Work in the background that may meet a huge row. Before a large array it waits for {@link
- * HeapRoom}. It cannot be refused, so it outwaits the queries in its way, which can.
+ * HeapRoom}. It outwaits the queries in its way. If there is still no room, it fails with a {@link
+ * Shortage}, which blames no file, and so lets go of what it holds. It is tried again later.
  */
 public final class Chore extends Effort {
   private static final long PATIENCE_MILLIS = 15_000;
@@ -26,7 +29,13 @@ public final class Chore extends Effort {
 
   @Override
   protected void findHeap(long bytes) {
-    var _ = HeapRoom.await(() -> HeapRoom.admits(bytes), PATIENCE_MILLIS);
+    if (!HeapRoom.await(() -> HeapRoom.admits(bytes), PATIENCE_MILLIS)) {
+      throw new WinnowException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: this node's heap is full",
+          null,
+          Shortage.ofHeap());
+    }
   }
 
   @Override

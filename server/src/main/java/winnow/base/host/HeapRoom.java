@@ -20,7 +20,7 @@ public final class HeapRoom {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long LARGE_BYTES = HEAP_BYTES / 32;
 
-  /** For a message with a huge row, whose thread cannot wait for room. */
+  /** For a message with a huge row, which cannot wait long for room. */
   private static final long SPARE_BYTES = Math.min(12 << 20, HEAP_BYTES / 10);
 
   private static final long COLLECT_EVERY_NANOS = 200_000_000;
@@ -97,7 +97,12 @@ public final class HeapRoom {
    * they do, each could hold half a row and wait for the other.
    */
   public static boolean admitsIncoming(long bytes) {
-    return (bytes <= LARGE_BYTES || promise(bytes, 0)) && !isFull();
+    return admitsMessage(bytes) && !isFull();
+  }
+
+  /** The same for a message from another node. Small ones pass even a full heap. */
+  public static boolean admitsMessage(long bytes) {
+    return bytes <= LARGE_BYTES || promise(bytes, 0);
   }
 
   private static synchronized boolean promise(long bytes, long spareBytes) {

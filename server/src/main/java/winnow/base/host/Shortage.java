@@ -20,6 +20,10 @@ public final class Shortage extends UncheckedIOException {
     super(cause);
   }
 
+  static Shortage ofHeap() {
+    return new Shortage(new IOException("this node's heap is full"));
+  }
+
   /** The unchecked form of a failure, which is a Shortage if that is what it was. */
   public static UncheckedIOException orFailure(IOException failure) {
     return REASONS.matcher(String.valueOf(failure.getMessage())).find()

@@ -27,6 +27,9 @@ import winnow.base.wire.Codec;
 record Frame(Kind kind, long call, int tag, long cluster, int from, int to, int level) {
   static final byte VERSION = 6;
 
+  /** Between the {@link Prefix} and the body. */
+  static final int HEADER_BYTES = 30;
+
   Frame(Kind kind, long call, int tag, long cluster, int from, int to) {
     this(kind, call, tag, cluster, from, to, ClusterLevel.toTell());
   }

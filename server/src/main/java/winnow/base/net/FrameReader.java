@@ -8,13 +8,18 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import winnow.base.host.Message.Lane;
 import winnow.base.host.Patience;
+import winnow.base.row.SqlState;
+import winnow.base.row.WinnowException;
 
 /**
  * Cuts a connection's bytes into frames. It reads a frame only once its lane's {@link LinkIntake}
- * has room for all of it, and until then leaves it to TCP to hold the sender back.
+ * has room for all of it, and until then leaves it to TCP to hold the sender back. A huge frame
+ * also waits a moment until the heap really has room for it and its decoded form. If it has none
+ * then, the body is dropped, as any message may be.
  */
 final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   /** A sender that stops inside a frame must not keep its room from the others for long. */
@@ -23,18 +28,33 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   /** Also the most that a connection holds while it waits for room. */
   private static final int MAX_READ_BYTES = 128 << 10;
 
+  /** In all it waits less than the silence for which a sender would suspect this node. */
+  private static final int HEAP_TRIES = 25;
+
+  private static final long HEAP_REST_MILLIS = 20;
+
   /**
    * What the next handler gets. The body is valid only during that call.
    *
+   * @param kept the body, or null if it was dropped
    * @param room for that handler to release
    */
-  record Arrival(Frame frame, Lane lane, ByteBuf body, LinkIntake.Claim room) {}
+  record Arrival(Frame frame, Lane lane, @Nullable ByteBuf kept, LinkIntake.Claim room) {
+    ByteBuf body() {
+      if (kept == null) {
+        throw new WinnowException(
+            SqlState.UNAVAILABLE, "node " + frame.to() + " has no room in its heap for a message");
+      }
+      return kept;
+    }
+  }
 
   /** A frame whose prefix has been read. */
   private record Begun(Frame.Prefix prefix, LinkIntake.Claim room) {}
 
   private final Function<Lane, LinkIntake> intakes;
   private final Patience patience;
+  private final LongPredicate heapAdmits;
   private final ByteBuf prefix = Unpooled.wrappedBuffer(new byte[Frame.Prefix.BYTES]).clear();
   private @Nullable Begun begun;
   private @Nullable ByteBuf partial;
@@ -42,11 +62,14 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   /** Null unless it waits for room: what had been read by then. */
   private @Nullable ByteBuf unread;
 
+  private int missingBytes;
+  private int heapTries;
   private boolean ticking;
   private int stuckTicks;
 
-  FrameReader(Function<Lane, LinkIntake> intakes, Patience patience) {
+  FrameReader(Function<Lane, LinkIntake> intakes, Patience patience, LongPredicate heapAdmits) {
     this.patience = patience;
+    this.heapAdmits = heapAdmits;
     this.intakes = intakes;
   }
 
@@ -91,10 +114,16 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
     prefix.clear();
     Runnable resume = () -> context.executor().execute(() -> resume(context));
     begun = new Begun(read, intakes.apply(read.lane()).claim(read.restBytes(), resume));
+    missingBytes = read.restBytes();
+    heapTries = 0;
     if (begun.room.waited()) {
-      unread = Unpooled.buffer(in.readableBytes());
-      context.channel().config().setAutoRead(false);
+      pause(context, in);
     }
+  }
+
+  private void pause(ChannelHandlerContext context, ByteBuf in) {
+    unread = Unpooled.buffer(in.readableBytes());
+    context.channel().config().setAutoRead(false);
   }
 
   private void readRest(ChannelHandlerContext context, Begun frame, ByteBuf in) {
@@ -103,20 +132,39 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
       pass(context, frame, in.readSlice(bytes));
       return;
     }
-    if (partial == null) {
-      partial =
-          Queues.OF_PROCESS.canSpare(bytes)
-              ? context.alloc().directBuffer(bytes, bytes)
-              : Unpooled.buffer(bytes, bytes);
+    int taken = Math.min(missingBytes, in.readableBytes());
+    // It asks again at the end, since others may have taken the room meanwhile.
+    if (!isDropping() && (partial == null || taken == missingBytes)) {
+      long copies = partial == null || partial.isDirect() ? 2 : 1;
+      if (!heapAdmits.test(copies * bytes) && ++heapTries < HEAP_TRIES) {
+        pause(context, in);
+        context.executor().schedule(() -> resume(context), HEAP_REST_MILLIS, TimeUnit.MILLISECONDS);
+        return;
+      }
     }
-    partial.writeBytes(in, Math.min(partial.writableBytes(), in.readableBytes()));
-    if (!partial.isWritable()) {
+    if (partial == null) {
+      int size = isDropping() ? Frame.HEADER_BYTES : bytes;
+      partial =
+          Queues.OF_PROCESS.canSpare(size)
+              ? context.alloc().directBuffer(size, size)
+              : Unpooled.buffer(size, size);
+    }
+    int kept = Math.min(taken, partial.writableBytes());
+    partial.writeBytes(in, kept);
+    in.skipBytes(taken - kept);
+    missingBytes -= taken;
+    if (missingBytes == 0) {
       pass(context, frame, partial);
     }
   }
 
+  private boolean isDropping() {
+    return heapTries == HEAP_TRIES;
+  }
+
   private void pass(ChannelHandlerContext context, Begun frame, ByteBuf rest) {
-    Arrival arrival = new Arrival(Frame.read(rest), frame.prefix.lane(), rest, frame.room);
+    Arrival arrival =
+        new Arrival(Frame.read(rest), frame.prefix.lane(), isDropping() ? null : rest, frame.room);
     begun = null;
     context.fireChannelRead(arrival);
     forgetFrame();

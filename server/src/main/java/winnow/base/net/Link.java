@@ -329,7 +329,6 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
   protected void channelRead0(ChannelHandlerContext context, FrameReader.Arrival arrival) {
     arrival.room().release();
     Frame frame = arrival.frame();
-    ByteBuf in = arrival.body();
     owesAnswer = false;
     silentTicks = 0;
     pinged = false;
@@ -343,6 +342,7 @@ final class Link extends SimpleChannelInboundHandler<FrameReader.Arrival> {
       return;
     }
     try {
+      ByteBuf in = arrival.body();
       if (frame.kind() == Frame.Kind.FAILURE) {
         throw ((Frame.Failure) Codec.read(in, Frame.Failure.class)).toException();
       }

@@ -41,6 +41,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import winnow.base.host.HeapRoom;
 import winnow.base.host.HeapShare;
 import winnow.base.host.LightLoops;
 import winnow.base.host.Message;
@@ -429,7 +430,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
         channel
             .pipeline()
             .addLast(new FlushConsolidationHandler(64, true))
-            .addLast(new FrameReader(lane -> accepted ? intakeOf(lane) : unbounded, patience));
+            .addLast(
+                new FrameReader(
+                    lane -> accepted ? intakeOf(lane) : unbounded,
+                    patience,
+                    HeapRoom::admitsMessage));
         if (accepted) {
           channel
               .pipeline()

@@ -172,6 +172,9 @@ public final class ColumnDecoder {
       int first = addLengths(bytes, layout, from, to);
       byte[] data = sink.data(WordPlanes.slackBytes(bytes, layout.restAt));
       WordPlanes.read(bytes, layout.restAt, layout.rows, from, to, data, sink.offsets(), first);
+    } else if (layout.form == ColumnEncoder.COMPRESSED && from == 0 && to == layout.rows) {
+      int start = sink.offsets()[addLengths(bytes, layout, from, to)];
+      CompressedValues.read(bytes, layout.restAt, sink.data(HexValues.SLACK_BYTES), start);
     } else if (from < to) {
       int source = layout.valuesAt() + layout.sum(bytes, 0, from);
       addPlain(bytes, layout, from, to, layout.values(bytes), source);

@@ -26,6 +26,29 @@ public final class ColumnSink {
     capacity = rows;
   }
 
+  /** Goes on with a column of bytes that has its first {@code size} values in these arrays. */
+  public static ColumnSink continuing(byte[] data, int[] offsets, int size, int rows) {
+    ColumnSink sink = new ColumnSink(rows);
+    sink.data = data;
+    sink.offsets = offsets;
+    sink.size = size;
+    return sink;
+  }
+
+  /**
+   * A longer copy of an array of values, once the heap has room for it. Past a few megabytes it
+   * grows by less than is wanted, since a huge value is seldom followed by another.
+   */
+  public static byte[] grown(byte[] data, int needed, long wanted) {
+    long modest = Math.max(needed + needed / 16L, data.length * 3L / 2);
+    long length = needed > MAX_KEPT_BYTES ? Math.min(wanted, modest) : wanted;
+    Effort.allocating(needed);
+    if (length > needed) {
+      Effort.copying(length);
+    }
+    return Arrays.copyOf(data, Math.max(needed, (int) Math.min(length, Integer.MAX_VALUE - 8)));
+  }
+
   /** Begins another column, which overwrites the last one that was built. */
   public void reuse(int rows) {
     capacity = rows;
@@ -80,8 +103,7 @@ public final class ColumnSink {
       throw new WinnowException(SqlState.LIMIT_EXCEEDED, "a batch's column exceeds 2 GB");
     }
     if (end + slackBytes > data.length) {
-      Effort.allocating(end);
-      data = Arrays.copyOf(data, Math.max(end + slackBytes, roomFor(end) + slackBytes));
+      data = grown(data, end + slackBytes, roomFor(end) + slackBytes);
     }
     return data;
   }
@@ -94,12 +116,9 @@ public final class ColumnSink {
   }
 
   /** Room for all rows if the rest are like those so far, which a few big ones must not inflate. */
-  private int roomFor(int needed) {
+  private long roomFor(int needed) {
     long expected = (long) needed * capacity / Math.max(1, size);
     long generous = size == capacity ? needed : expected + expected / 16;
-    // Doubling spares copies, but a first value of megabytes is often the only one that is read.
-    long doubled = size == 1 && needed > MAX_KEPT_BYTES ? needed : 2L * needed;
-    long cautious = Math.max(doubled, 64L * capacity);
-    return Math.clamp(Math.min(generous, cautious), needed, Integer.MAX_VALUE - 8);
+    return Math.min(generous, Math.max(2L * needed, 64L * capacity));
   }
 }

@@ -57,9 +57,17 @@ final class CompressedValues implements ValuePacking {
   static byte[] read(byte[] bytes, int at) {
     Effort.allocating(LittleEndian.getInt(bytes, at));
     byte[] values = new byte[LittleEndian.getInt(bytes, at)];
-    int length = LittleEndian.getInt(bytes, at + Integer.BYTES);
-    Library.LZ4.safeDecompressor().decompress(bytes, at + HEADER_BYTES, length, values, 0);
+    read(bytes, at, values, 0);
     return values;
+  }
+
+  /** The same into an array, from {@code start} on. */
+  static void read(byte[] bytes, int at, byte[] into, int start) {
+    int plainBytes = LittleEndian.getInt(bytes, at);
+    int length = LittleEndian.getInt(bytes, at + Integer.BYTES);
+    Library.LZ4
+        .safeDecompressor()
+        .decompress(bytes, at + HEADER_BYTES, length, into, start, plainBytes);
   }
 
   private boolean pays() {

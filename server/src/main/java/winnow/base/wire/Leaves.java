@@ -118,7 +118,11 @@ final class Leaves {
   }
 
   private static Batch getBatch(ByteBuf in) {
-    return BatchCodec.decode(getBytes(in));
+    if (!in.hasArray()) {
+      return BatchCodec.decode(getBytes(in));
+    }
+    ByteBuf encoded = in.readSlice(getCount(in, 1));
+    return BatchCodec.decode(encoded.array(), encoded.arrayOffset());
   }
 
   private static void putDecimal(ByteBuf out, BigDecimal value) {

@@ -1,10 +1,9 @@
 package winnow.rows.segment;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import winnow.base.row.BytesColumn;
 import winnow.base.row.ColumnDecoder;
-import winnow.base.row.Effort;
+import winnow.base.row.ColumnSink;
 
 /**
  * Reads blocks of byte strings into one column.
@@ -98,11 +97,9 @@ final class BytesBlock {
   private void reserve(int places) {
     int needed = starts[places] + 2 * BitPacking.SLACK_BYTES;
     if (needed > data.length) {
-      Effort.allocating(needed);
       long likely = (long) needed * rows.count() / places;
-      data =
-          Arrays.copyOf(
-              data, Math.clamp(likely + likely / 16, needed, needed + Math.max(needed, 1 << 20)));
+      long cautious = (long) needed + Math.max(needed, 1 << 20);
+      data = ColumnSink.grown(data, needed, Math.min(likely + likely / 16, cautious));
     }
   }
 
@@ -127,14 +124,13 @@ final class BytesBlock {
 
   private void copyPacked(byte[] block, int start, int first, int blockRows, int from, int to) {
     int[] offsets = rows.offsets();
-    ColumnDecoder decoder = new ColumnDecoder(to - from);
+    ColumnDecoder decoder = new ColumnDecoder(ColumnSink.continuing(data, starts, from, to));
     if (offsets[to - 1] - offsets[from] == to - 1 - from) {
       decoder.add(block, start, blockRows, offsets[from] - first, offsets[to - 1] - first + 1);
     } else {
       decoder.pick(block, start, blockRows, offsets, from, to, first);
     }
-    byte[] values = ((BytesColumn) decoder.build()).data();
-    System.arraycopy(values, 0, data, starts[from], starts[to] - starts[from]);
+    data = ((BytesColumn) decoder.build()).data();
   }
 
   /** Last words first: what one spills into the next rows is then overwritten by their first. */

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import winnow.base.host.Patience;
 import winnow.base.wire.Codec;
 
@@ -22,6 +24,8 @@ class FrameReaderTest {
   private final LinkIntake intake = new LinkIntake(ROOM_BYTES);
   private final List<String> heard = new ArrayList<>();
   private final List<LinkIntake.Claim> held = new ArrayList<>();
+  private ByteBuf unsent = Unpooled.EMPTY_BUFFER;
+  private long freeHeapBytes = Long.MAX_VALUE;
 
   @Test
   void framesArriveWholeHoweverTheirBytesAreCut() {
@@ -86,6 +90,44 @@ class FrameReaderTest {
     assertThat(heard).containsExactly("a".repeat(600), "c");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5})
+  void aFrameWaitsUntilTheHeapHasRoomForIt(int piecesBeforeItFills) {
+    EmbeddedChannel channel = receiveWhileTheHeapFills(piecesBeforeItFills);
+    tick(channel, 5);
+    assertThat(heard).isEmpty();
+    assertThat(channel.config().isAutoRead()).isFalse();
+
+    freeHeapBytes = Long.MAX_VALUE;
+    tick(channel, 2);
+
+    assertThat(heard).containsExactly("a".repeat(600), "b");
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5})
+  void aFrameThatFindsNoHeapIsDroppedAndTheNextArrives(int piecesBeforeItFills) {
+    EmbeddedChannel channel = receiveWhileTheHeapFills(piecesBeforeItFills);
+    tick(channel, 30);
+
+    assertThat(heard).containsExactly("dropped from 1", "b");
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  /** The heap fills inside the first frame. As from a socket, nothing more comes while it waits. */
+  private EmbeddedChannel receiveWhileTheHeapFills(int pieces) {
+    EmbeddedChannel channel = connection();
+    ByteBuf bytes = frames("a".repeat(600), "b");
+    for (int piece = 0; piece < pieces; piece++) {
+      channel.writeInbound(bytes.readRetainedSlice(100));
+    }
+    freeHeapBytes = 100;
+    channel.writeInbound(bytes.readRetainedSlice(100));
+    unsent = bytes;
+    return channel;
+  }
+
   @Test
   void anotherVersionIsNamedAndLoggedOnce() {
     ByteBuf old = frames("a").setByte(Integer.BYTES, 2);
@@ -99,11 +141,14 @@ class FrameReaderTest {
   private EmbeddedChannel connection() {
     EmbeddedChannel channel =
         new EmbeddedChannel(
-            new FrameReader(_ -> intake, new Patience(() -> 0)),
+            new FrameReader(_ -> intake, new Patience(() -> 0), bytes -> bytes <= freeHeapBytes),
             new SimpleChannelInboundHandler<FrameReader.Arrival>() {
               @Override
               protected void channelRead0(ChannelHandlerContext context, FrameReader.Arrival got) {
-                heard.add((String) Codec.read(got.body(), String.class));
+                heard.add(
+                    got.kept() == null
+                        ? "dropped from " + got.frame().from()
+                        : (String) Codec.read(got.body(), String.class));
                 held.add(got.room());
               }
             });
@@ -121,8 +166,11 @@ class FrameReaderTest {
     return all;
   }
 
-  private static void tick(EmbeddedChannel channel, int times) {
+  private void tick(EmbeddedChannel channel, int times) {
     for (int i = 0; i < times; i++) {
+      if (unsent.isReadable() && channel.config().isAutoRead()) {
+        channel.writeInbound(unsent.readRetainedSlice(unsent.readableBytes()));
+      }
       channel.advanceTimeBy(Link.TICK_MILLIS, TimeUnit.MILLISECONDS);
       channel.runPendingTasks();
     }
