@@ -16,7 +16,7 @@ The case that pauses the leader was run on three cores, with logs of each candid
 | 200 | 1 | Refused after 4,015 ms, while votes were still being recorded |
 | 200, with reads that wait 20 s | 2 | Answered, in 10.7 and 10.9 s |
 
-Recording a term took 200 ms at most, so the disk was not the cause. Of 38 elections in one less crowded cluster, the first was the slowest, at 3.5 s against 0.7 to 1.8 s. It too was split between two voters.
+Recording a term took 200 ms at most, so the disk was not the cause. Of 37 elections in one less crowded cluster, the first was the slowest, at 3.5 s against 0.7 to 1.8 s. It too was split between two voters.
 
 **Not changed.** The refusal is the documented one, and says to try again. The full check gives this test eight cores of its own.
 

@@ -40,6 +40,8 @@ class SplitStepsTest {
       answers.addAll(kept.readFor(50));
       kept.run.world.runUntil(answers.getLast().groups()::isDone, 200);
     }
+    slow.setStalled("keep", false);
+    answers.addAll(kept.readFor(500));
     kept.check(answers);
   }
 
