@@ -2,6 +2,7 @@ package winnow.lab.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static winnow.lab.cluster.Sql.execute;
 import static winnow.lab.cluster.Sql.number;
 
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.ProcessCluster;
 
 /** A table gives way to a copy of itself. Each test has its own names, in place of the @. */
@@ -196,6 +198,86 @@ class SwappedCopyTest {
     run(feed, "INSERT INTO t@ VALUES (2)");
 
     assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("_seq >= 0 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "DROP TABLE kept@"})
+  void aCopyOfAnOvertakenCopyNeedsThoseRowsToo(String then) throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY.replace("next", "kept") + "TABLE t@");
+    run(admin, COPY + "TABLE t@" + RENAMES);
+    run(admin, "DROP TABLE old@");
+    run(admin, COPY + "TABLE kept@");
+    run(admin, then);
+    run(feed, "INSERT INTO t@ VALUES (2)");
+
+    assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("lacks the rows");
+  }
+
+  @Test
+  void aDropThatComesBeforeTheRenameOfAnOvertakenCopyIsRefused() throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY.replace("next", "kept") + "TABLE t@");
+    run(admin, COPY + "TABLE t@" + RENAMES);
+    run(feed, "INSERT INTO t@ VALUES (2)");
+
+    Throwable refusal = catchThrowable(() -> run(admin, "DROP TABLE t@"));
+
+    KnownBug.shows(
+        "the drop's refusal", () -> assertThat(refusal).as("the drop's refusal").isNotNull());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {COPY + "TABLE t@", "CREATE TABLE made@ (PRIMARY KEY (id)) AS TABLE t@ | ALTER TABLE made@ RENAME TO next@"})
+  void aSecondSwapThroughTheSameNameIsCheckedToo(String copy) throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY + "TABLE t@");
+    run(admin, RENAMES);
+    run(admin, "DROP TABLE old@");
+    for (String transaction : Splitter.on('|').split(copy)) {
+      run(admin, transaction);
+    }
+    run(feed, "INSERT INTO t@ VALUES (2)");
+
+    assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("lacks the rows");
+  }
+
+  @Test
+  void mergingASideTableTwiceIsNoCatchUpWithItsSource() throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY + "TABLE t@");
+    run(admin, "INSERT INTO t@ VALUES (2)");
+    run(admin, "INSERT INTO spare@ SELECT * FROM t@ WHERE id = 1");
+
+    run(admin, "INSERT INTO next@ TABLE spare@");
+    run(admin, "INSERT INTO next@ TABLE spare@");
+
+    assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("lacks the rows");
+  }
+
+  @Test
+  void aNightlyJobMayExchangeTwoNames() throws SQLException {
+    run(admin, "DROP VIEW v@");
+
+    for (int night = 2; night < 5; night++) {
+      run(admin, "DROP TABLE IF EXISTS next@");
+      run(admin, COPY + "TABLE t@");
+      run(admin, "INSERT INTO next@ VALUES (" + night + ")");
+      run(admin, RENAMES + "; ALTER TABLE old@ RENAME TO next@");
+    }
+
+    assertThat(count()).isEqualTo(4);
+  }
+
+  @Test
+  void twoTablesMayBeSwappedThroughOneName() throws SQLException {
+    run(admin, "DROP VIEW v@; INSERT INTO spare@ VALUES (1)");
+
+    for (String table : List.of("t@", "spare@", "t@", "spare@")) {
+      run(admin, COPY + "TABLE " + table);
+      run(
+          admin,
+          "ALTER TABLE %s RENAME TO old@; ALTER TABLE next@ RENAME TO %1$s".formatted(table));
+      run(admin, "DROP TABLE old@");
+    }
+
+    assertThat(count()).isEqualTo(1);
   }
 
   @Test

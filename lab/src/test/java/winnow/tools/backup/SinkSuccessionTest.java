@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.KnownBug;
 import winnow.lab.cluster.Pause;
 import winnow.node.EmbeddedNode;
 
@@ -138,6 +139,20 @@ class SinkSuccessionTest {
   }
 
   @Test
+  void norIsOneWhoseKeysColumnsAreCrossed() throws Exception {
+    lakeNumber++;
+    run("DROP SINK s | DROP TABLE t | CREATE TABLE t (a int, b int, PRIMARY KEY (a, b))");
+    run("INSERT INTO t VALUES (1, 2)");
+    assertThat(create("")).isEmpty();
+    run(COPY.replace("(id)", "(a, b)") + "|" + SWAP + "| INSERT INTO t SELECT b, a FROM old");
+
+    boolean stopsOrWritesIt = !create("").isEmpty() || written().size() == 2;
+
+    String bug = "a row with crossed key columns counts as a copy";
+    KnownBug.shows(bug, () -> assertThat(stopsOrWritesIt).as(bug).isTrue());
+  }
+
+  @Test
   void aCopyWithALongerKeyMayCatchUp() throws Exception {
     run("ALTER TABLE t ADD leg int");
     long next = number(db, "SELECT watermark()");
@@ -155,6 +170,16 @@ class SinkSuccessionTest {
     run(lakes.sink("s", "t", "lake" + lakeNumber, ", start latest, enabled false"));
 
     assertThatThrownBy(() -> run("INSERT INTO t TABLE old")).hasMessageContaining("twice");
+  }
+
+  @Test
+  void aTableWhoseSinkWaitsMayBeFilledFromAnother() throws Exception {
+    run(EMPTY + "; INSERT INTO next VALUES (9) | DROP SINK s");
+    run(lakes.sink("s", "next", "other" + lakeNumber, ", start latest, enabled false"));
+
+    run("INSERT INTO next SELECT sum(id) FROM t");
+
+    assertThat(number(db, "SELECT sum(id) FROM next")).isEqualTo(12);
   }
 
   @Test

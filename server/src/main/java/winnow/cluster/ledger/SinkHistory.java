@@ -132,11 +132,15 @@ public final class SinkHistory {
   public static boolean mayHaveInherited(Catalog catalog, long table, String name, long source) {
     boolean mayHaveGoneOn =
         catalog.table(table) == null || !catalog.properties(of(table) + "after/").isEmpty();
-    NameHistory names = catalog.objects().past().names();
     return hasGoneOnAfter(catalog, table, source)
-        || (mayHaveGoneOn
-            && Stream.concat(Stream.of(name), names.namesOf(table))
-                .anyMatch(its -> names.hasMeant(its, source)));
+        || (mayHaveGoneOn && sharesAName(catalog, table, name, source));
+  }
+
+  /** Whether the source has had this name, or another of the table's. */
+  public static boolean sharesAName(Catalog catalog, long table, String name, long source) {
+    NameHistory names = catalog.objects().past().names();
+    return Stream.concat(Stream.of(name), names.namesOf(table))
+        .anyMatch(its -> names.hasMeant(its, source));
   }
 
   /** A number, at most the watermark, below which lie all of a table's rows below the watermark. */

@@ -55,6 +55,19 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
     return byName.keySet().stream().filter(name -> hasMeant(name, target));
   }
 
+  /** Whether a target has had no name before it last got this one. */
+  public boolean wasFirstGiven(String name, long target) {
+    long from =
+        of(name).stream()
+            .filter(one -> one.target == target)
+            .mapToLong(Meaning::from)
+            .max()
+            .orElse(0);
+    return byName.values().stream()
+        .flatMap(List::stream)
+        .noneMatch(one -> one.target == target && one.from < from);
+  }
+
   /** How often a change that took a number has given the name to one of these targets. */
   public long timesGiven(String name, LongPredicate targets) {
     return of(name).stream().filter(one -> one.from > 0 && targets.test(one.target)).count();

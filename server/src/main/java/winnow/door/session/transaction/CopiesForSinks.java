@@ -158,7 +158,9 @@ record CopiesForSinks(
     Table table = seen.table(pair.table);
     if (table != null
         && (SinkHistory.mayHaveInherited(real.catalog(), pair.table, table.name(), pair.source)
-            || real.sinks().values().stream().anyMatch(sink -> isAboutToGoOn(sink, pair.table)))) {
+            || (SinkHistory.sharesAName(real.catalog(), pair.table, table.name(), pair.source)
+                && real.sinks().values().stream()
+                    .anyMatch(sink -> isAboutToGoOn(sink, pair.table))))) {
       throw new WinnowException(
           SqlState.WRONG_STATE,
           "these rows could reach the target of a sink of \"%s\" twice, since they come from an earlier table whose rows it has"

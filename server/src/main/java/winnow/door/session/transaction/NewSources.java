@@ -71,10 +71,13 @@ record NewSources(TreePMap<String, List<LinkChange>> changes) {
       }
       for (Link link : reached) {
         Link old = own.get(link.source());
-        long from =
-            old == null || !catchesUp
-                ? LinkChange.PART
-                : link.source() == read ? wholeFrom : old.watermark();
+        Link direct = own.get(read);
+        long from = LinkChange.PART;
+        if (catchesUp && old != null && direct != null) {
+          // It brings an earlier source's rows only if the table has caught up since its last read.
+          boolean bringsRows = link.watermark() >= direct.watermark();
+          from = link.source() == read ? wholeFrom : bringsRows ? old.watermark() : from;
+        }
         all = link.source() == copy ? all : all.with(new LinkChange(link, from));
       }
     }

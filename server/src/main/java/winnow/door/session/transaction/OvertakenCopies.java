@@ -1,5 +1,6 @@
 package winnow.door.session.transaction;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,6 +10,7 @@ import winnow.cluster.ledger.DroppedSource;
 import winnow.cluster.ledger.TableSources.Link;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.cluster.ledger.catalog.NameHistory;
+import winnow.cluster.ledger.catalog.Relations;
 
 /**
  * The tables that have had a name which is now another's, and their copies. The feeds have gone on
@@ -28,7 +30,7 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
     for (long id : changed) {
       Table taker = after.table(id);
       Table holder = taker == null ? null : Swaps.holderOf(before, taker.name());
-      if (taker == null || holder == null || holder.id() == id) {
+      if (taker == null || holder == null || holder.id() == id || isScratchName(taker, holder)) {
         continue;
       }
       String name = taker.name();
@@ -39,12 +41,25 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
       }
       if (names().hasMeant(name, id)) {
         implied.add(new Link(id, holder.id(), names().lostAt(name, id)));
-      } else if (new DroppedSource(id, name).isKnownTo(before)
+      } else if (Stream.concat(Stream.of(id), sources.stream())
+              .anyMatch(copy -> new DroppedSource(copy, name).isKnownTo(before))
           || sources.stream().anyMatch(source -> names().hasMeant(name, source))) {
         implied.add(new Link(id, holder.id(), 0));
       }
     }
     return implied;
+  }
+
+  /**
+   * Whether the name only serves to prepare tables. Its holder was made under it, and has given it
+   * up for the taker's name, or has left it to a new table.
+   */
+  private boolean isScratchName(Table taker, Table holder) {
+    String was = Relations.name(before, taker.id());
+    Table becomes = after.table(holder.id());
+    return names().wasFirstGiven(taker.name(), holder.id())
+        && becomes != null
+        && (was == null || becomes.name().equals(was));
   }
 
   /** Notes the names of the sources that are dropped, and forgets those that no copy needs. */
@@ -66,7 +81,11 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
         || copy.id() < source.id()) {
       return Stream.empty();
     }
-    return Stream.concat(Stream.of(source.name()), names().namesOf(source.id()))
+    Stream<String> inherited =
+        DroppedSource.all(before).stream()
+            .filter(earlier -> earlier.copy() == source.id())
+            .map(DroppedSource::name);
+    return Streams.concat(Stream.of(source.name()), names().namesOf(source.id()), inherited)
         .map(name -> new DroppedSource(copy.id(), name))
         .filter(dropped -> !isSpent(dropped));
   }

@@ -149,10 +149,17 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
               Table source = before.catalog().table(link.source());
               return source == null
                   || before.catalog().table(link.copy()) == null
-                  || givesWay(source, after.table(link.copy()));
+                  || isReplaced(source, after.table(link.copy()));
             })
         .limit(MOST_ENDED)
         .toList();
+  }
+
+  /** A name that the source has left earlier may be one under which copies are only prepared. */
+  private boolean isReplaced(Table source, @Nullable Table copy) {
+    return copy != null
+        && givesWay(source, copy)
+        && (after.table(source.id()) == null || copy.name().equals(source.name()));
   }
 
   /**
