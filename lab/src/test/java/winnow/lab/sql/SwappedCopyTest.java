@@ -226,7 +226,11 @@ class SwappedCopyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {COPY + "TABLE t@", "CREATE TABLE made@ (PRIMARY KEY (id)) AS TABLE t@ | ALTER TABLE made@ RENAME TO next@"})
+  @ValueSource(
+      strings = {
+        COPY + "TABLE t@",
+        "CREATE TABLE made@ (PRIMARY KEY (id)) AS TABLE t@ | ALTER TABLE made@ RENAME TO next@"
+      })
   void aSecondSwapThroughTheSameNameIsCheckedToo(String copy) throws SQLException {
     run(admin, "DROP VIEW v@;" + COPY + "TABLE t@");
     run(admin, RENAMES);
