@@ -167,6 +167,9 @@ stood when it was written; [the manual](../docs/README.md) tells how they stand 
 - [A tenth of the full size](sixty-machines.md)
 - [Projections on 60 machines, and at full size](projections-on-many-machines.md)
 - [Climbing to the full size: where the time goes now](climbing-to-full-size.md)
+- [The fixes of late keepers and of a lost zone, on 200 machines](late-fixes-on-200-machines.md)
+- [Catching up after a lost zone](catching-up-after-a-lost-zone.md)
+- [A leader without idle time hands over](slow-leaders.md)
 - [A tenth of the cluster, with the hardest keys](tenth-with-random-keys.md)
 - [The whole cluster: 40 billion rows](whole-cluster.md)
 - [Earlier runs on many machines: their figures](earlier-large-runs.md)

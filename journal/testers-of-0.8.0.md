@@ -32,3 +32,25 @@ These would cost time or refuse work:
 - Look-ups took 14 s while indexes were made, in one crowded run. One read of `_differs` was refused after nodes were wiped, and did not repeat.
 
 Not tried: real saved memory, wrong clocks, loss of power, projections of several slices, SeaweedFS, sinks with Avro, SASL or several brokers, and damage to nested Parquet columns.
+
+## Five more testers
+
+Three (models) each had an hour with e87d3d56, and two then tried to break the fixes.
+
+| Part | Finds | Of those, lost rows or wrong answers |
+|---|---|---|
+| The core: recorded clients on 5 to 34 nodes, projections, swaps | 5 | 5, all in swaps |
+| The operator's tools and upgrades | 3 | 2 |
+| Clients, Kafka and small heaps | 6 | 2 |
+| The fixes of disks, members and keepers | 4 | 3, each caused by a fix |
+| The fixes of swaps, sinks, backups and crashes | 9 | 4. Four others were new refusals. |
+
+Recorded histories under faults again showed nothing, with a minority's clocks wrong too. A history with *two* swapping clients showed the first loss in swaps. The check of copies has now been mended in four rounds: it infers intent from names, and each inference has had a case against it.
+
+Leads that are left:
+
+- Nodes of `256m` took 15 to 55 s to go idle after the last client, and those of `2g` up to 25 s. Many queries were refused for a full heap, and one timeout of 1.6 s took 11 s.
+- Checkpoints stalled for over 45 s after 80 quick changes of the storage.
+- A view of `latest` stood for two minutes with very small runs, while other tables took millions of numbers.
+- A side table that has caught up, and is merged into a copy again, may still raise that copy's link too far. This is from reading.
+- Not tried: most clocks wrong, keepers over a minute late, giving keys up on real nodes after accepted damage, a bucket beside stubs that were made from logs, and Iceberg sinks after going back.

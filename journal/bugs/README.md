@@ -30,12 +30,12 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | B9 | [One watermark gave two answers after a name was given again](reused-names.md) | Mended | |
 | B10 | [`expired_rows` and `forgotten_rows` left out spent keys after a restore](restored-counts-omit-spent-keys.md)<br>[The console's count of differing resends ignored expiry, and gave a false all-clear](console-ignores-expiry.md) | Mended | |
 | C1 | [With one dead or hung disk of three, a restarted leader never served](sick-voter-blocks-a-restart.md)<br>[A starting node deleted other nodes' restart notes](restart-notes-deleted.md)<br>[A restarted voter waits for a witness that died at the same moment](witness-dies-during-a-restart.md) | Mended in part | A first witness that dies at the same moment. No fix. |
-| C2 | [Repair filled the disks](repair-fills-the-disks.md)<br>[The rewrite after DROP TABLE filled the disks](drop-table-fills-the-disks.md)<br>[Full disks stopped the expiry that would have freed them](full-disks-stop-expiry.md)<br>[Full disks raised no alarm](full-disks-raise-no-alarm.md)<br>[Keys filled a node that took no more rows](keys-fill-a-full-node.md)<br>[Freezing for an expiry on full disks](freezing-fills-the-disks.md) | Mended in part | A log that is larger than the free space. Not tried. |
+| C2 | [Repair filled the disks](repair-fills-the-disks.md)<br>[The rewrite after DROP TABLE filled the disks](drop-table-fills-the-disks.md)<br>[Full disks stopped the expiry that would have freed them](full-disks-stop-expiry.md)<br>[Full disks raised no alarm](full-disks-raise-no-alarm.md)<br>[Keys filled a node that took no more rows](keys-fill-a-full-node.md)<br>[Freezing for an expiry on full disks](freezing-fills-the-disks.md) | Mended | |
 | C3 | [A round with many bytes of keys ended nodes, again at each start](large-round-fills-heaps.md)<br>[A window's sum of numbers with very many digits ended the node](huge-window-sums-end-node.md) | Mended | |
 | C4 | [While one site was away, most votes gathered in another](votes-gather-in-one-site.md) | Mended | |
 | C5 | [Look-ups through a node hung as long as its disk did](look-ups-hang-with-own-disk.md)<br>[A query waited for its own node's hung disk, past its timeout](query-waits-for-its-own-disk.md) | Mended | |
 | C6 | [Overload kept acknowledged rows unreadable for over 5 s](overload-delays-readable-rows.md)<br>[A leader that was short of processor time delayed readable rows](slow-leader-delays-readable-rows.md) | Mended | |
-| C7 | [The watermark stood for minutes while a lost key index was rebuilt](lost-key-index-rebuilds-slowly.md)<br>[Nodes rehearsed while the key index was rebuilt](rehearsal-beside-a-rebuild.md)<br>[An emptied node took two minutes to join a cold cluster](emptied-node-joins-late.md) | Mended in part | A run on 40 nodes and 12 cores passed 29 faults and failed `refound`. Three stalls of that join were then mended, which cut a timed check from 99 s to 66 s. Each file still waits for the processor, and the run was not repeated. |
+| C7 | [The watermark stood for minutes while a lost key index was rebuilt](lost-key-index-rebuilds-slowly.md)<br>[Nodes rehearsed while the key index was rebuilt](rehearsal-beside-a-rebuild.md)<br>[An emptied node took two minutes to join a cold cluster](emptied-node-joins-late.md) | Mended in part | The last wait was mended in the simulator, and the run on 40 nodes was not repeated. |
 | C8 | [Two lost appends got a table's writes refused](lost-appends-refuse-writes.md)<br>[On slow disks, a lost leader stops writes for over 15 s](slow-disks-replace-a-leader-late.md) | Mended in part | 24 s with syncs of 1 s |
 | C9 | [Reports queue for minutes after a large cluster restarts](reports-queue-after-a-restart.md) | Tried and failed | The attempts are from before 0.6.0. |
 | D1 | [What a load left out changed how it read the rest](load-reads-only-what-it-keeps.md)<br>[`--skip-footer` with `--where` dropped real rows](footer-takes-real-rows.md) | Mended | |
@@ -62,7 +62,7 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | E6 | [Rows of 8 MB filled the heap of a small node](huge-rows-fill-heap.md)<br>[CASE did not guard a derived table or a view inside a subquery](case-and-derived-tables.md)<br>[A lazy regular expression tried every end](lazy-regex-slow.md)<br>[A group that repeats thousands of times in one match is refused](regex-rounds-fill-the-stack.md)<br>[Catalog queries with arrays that 0.4.0 answered were refused](catalog-arrays-refused.md) | Not reached | The rests that 0.6.0 listed |
 | E6 | [The ledger kept every dropped name for ever](freed-names-pile-up.md) | Mended | |
 | E7 | [What became of the manual's caveats](../caveats.md)<br>[Heavy queries were refused with `53000`, where they should wait](heavy-queries-refused.md)<br>[Loads that overlapped kept a closing, rename or drop waiting for ever](overlapping-loads-starve-a-closing.md) | Mended | |
-| E7 | [Spent keys beside a far date stay on disk for ever](times-and-far-stubs-stay.md) | Not reached | The pages promised more than the code does. |
+| E7 | [Spent keys beside a far date stay on disk for ever](times-and-far-stubs-stay.md) | Mended in part | The far date's own stub |
 | F1 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The races were found by reading. None is proved to be the one that struck. |
 | F2 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended | |
 | F3 | [Tests that were unsteady, eased, or failed for any reason](unsteady-and-eased-tests.md) | Mended in part | The lagging view is held back by a row, and not by a flood. |
@@ -85,13 +85,13 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A later restore of the same backup numbers lower](same-backup-numbers-lower.md) | Mended in part | A position that the later cluster has reached is a [stated limit](../../docs/operating/tolerance.md#a-job-that-sleeps-through-two-restores). |
 | New | [A copy decided alone although its siblings were alive](live-copies-passed-over.md) | Mended in part | Time still excuses a minority of copies. No fix. |
 | New | [A topic that was made again is not read while any live broker is unreachable](kafka-remade-topic-waits-for-an-unrelated-broker.md) | Mended in part | No controller and no former leader answers. No fix. |
-| New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended in part | A lost `DROP TABLE`. Not tried. |
+| New | [After a lost expiry, the watermark stood for all tables](lost-expiry-stalls-all-tables.md) | Mended | It needs an operator to accept the loss. |
 | New | [A body without line ends was acknowledged as a header](stripped-body-taken-for-a-header.md) | Mended | |
 | New | [`winnow load` stored a German `1.250` between tabs as 1.25](thousands-between-tabs.md) | Mended | A column with a point in every number is a stated limit |
 | New | [After the clocks were ahead, rows had no time, and reports left them out](times-unknown-after-clocks-were-ahead.md) | Mended | `as_of` and `retention` wait until the clocks have caught up. |
 | New | [A whole restore showed forgotten keys again at the backup's watermark](restore-revives-forgotten-keys.md) | Mended in part | The read is refused, where the old cluster answered. Not tried. |
 | New | [Parquet's and Avro's times of day became different texts](parquet-time-of-day-spelling.md) | Mended | |
-| New | [A standby whose view was replaced refuses a whole restore](standby-with-a-replaced-view.md) | Tried and failed | |
+| New | [A standby whose view was replaced refuses a whole restore](standby-with-a-replaced-view.md) | Mended | |
 | New | [A filter on arrival turned off the check of an expired position](arrival-filter-excuses-a-position.md) | Mended | |
 | New | [`verify` called a sound table wrong if it was renamed during the audit](audit-loses-a-renamed-table.md) | Mended | |
 | New | [`verify` could call a table wrong that was dropped during the audit](audit-of-a-dropped-table.md) | Mended | |
@@ -220,8 +220,8 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [A dropped column took another's field, and had messages rejected for its values](dropped-column-in-messages.md) | Mended | |
 | New | [A job that dropped its staging tables stopped all checkpoints](dropped-tables-stop-checkpoints.md) | Mended | |
 | New | [An image from before the cluster grew elected itself, and stopped the cluster](early-image-stops-the-cluster.md) | Mended | Unless it is cut off, and has no `--join`. |
-| New | [An expiry of no rows refused reports for good](empty-expiry-refuses-reports.md) | Open | A fix was undone, since it broke the rule on starts below a floor. |
-| New | [After a newcomer had failed to start, a sole voter did not come back from a restart](failed-join-blocks-a-restart.md) | Open | A fix was undone, since it could lose rows. |
+| New | [An expiry of no rows refused reports for good](empty-expiry-refuses-reports.md) | Mended | |
+| New | [After a newcomer had failed to start, a sole voter did not come back from a restart](failed-join-blocks-a-restart.md) | Mended | A stop within a second of the newcomer's death still waits. |
 | New | [A newcomer that failed to start made one lost node pass for an outage](failed-join-delays-repair.md) | Mended | |
 | New | [Ordinary feeds ended a small node](feeds-fill-the-heap.md) | Mended | |
 | New | [A field inside a null got its column's default](field-inside-null-gets-default.md) | Mended | |
@@ -281,5 +281,28 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Some slices were made by their keepers alone](slices-without-builders.md) | Mended | |
 | New | [Widening a column changed a view's answer](widening-changes-a-view.md) | Mended | |
 | New | [The promise checker laid a power loss's stall to the fault before it](stall-is-laid-to-the-fault-before.md) | Mended | |
+| New | [A broker that came back with TLS ended every node](broker-turns-to-tls.md) | Mended | |
+| New | [Heavy feeds waited for seconds after their zone's loss was known](calls-wait-for-a-silent-zone.md) | Mended | |
+| New | [Feeds stayed behind after a standstill](feeds-never-catch-up.md) | Mended | |
+| New | [The watermark stood while a destroyed zone came back empty](keys-sent-to-a-retired-corner.md) | Mended | |
+| New | [Keepers that were late each asked all holders, which made the others late too](late-keepers-asked-all-holders.md) | Mended | |
+| New | [Three more ways in which a swap lost rows](links-of-copies-claim-too-much.md) | Mended | |
+| New | [Rows of 8 MB beside readers ended a small node](long-rows-end-a-crowded-node.md) | Mended | |
+| New | [Hundreds of views on a small node kept failing, and raised no alarm](many-views-fail-together.md) | Mended | |
+| New | [`load`, `export` and `restore --table` failed on nodes of c6ed313f](new-commands-fail-on-old-nodes.md) | Mended | |
+| New | [One failed request ended a checkpoint's try](one-failed-request-ends-a-try.md) | Mended | |
+| New | [A copy from before another swap took the name, without the rows that had come since](overtaken-copy-swaps-in.md) | Mended | |
+| New | [One bad row failed the readers of a view's other groups](pattern-meets-a-failing-group.md) | Mended | |
+| New | [A voter that was only paused waited as after a reboot](paused-voter-waits-as-after-a-reboot.md) | Mended | |
+| New | [On starved cores, an election outlasts a read](starved-election-outlasts-a-read.md) | Mended | |
+| New | [Subqueries of an `INSERT` passed the checks of copies and of positions](subqueries-pass-the-checks-of-writes.md) | Mended | |
+| New | [A subscription skipped the messages that its cluster had lost](subscription-skips-after-going-back.md) | Mended | |
+| New | [A sink's successor skipped an amendment, and wrote old keys twice](successor-skips-a-second-copy.md) | Mended | |
+| New | [`backup --take-over` let rows expire that the new folder lacked](take-over-keeps-the-old-mark.md) | Mended | |
+| New | [The record of times grew with the rate of rounds](times-grow-with-rounds.md) | Mended | |
+| New | [A read of the past waited for a keeper that had just started](wait-for-a-cold-keeper.md) | Mended | |
+| New | [An aggregate of each of 1,200 columns took a minute](wide-aggregates-are-slow.md) | Mended | |
+| New | [Three sorted reads of a wide table ended all nodes](wide-sorts-end-nodes.md) | Mended | |
+| New | [Views over texts of megabytes stayed unmade, and held up small reports](wide-views-stay-unmade.md) | Mended | |
 
 Seen once and unexplained: [a slow survey after a power loss](slow-survey-after-power-loss.md).
