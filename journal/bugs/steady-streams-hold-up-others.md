@@ -14,6 +14,6 @@ Small claims stood in one fair queue behind large ones that could not fit.
 - A subscription uses no pool that a client can hold. Kafka's own share already limits how many read at once.
 - Columns are paid from spare memory first, of which wide tables leave half. A small claim that fits passes the queue. A column of CSV costs 256 bytes, and not 400.
 
-**Still so.** A sender that trickles within a long row keeps its turn, and other long rows on a small node are refused after 30 s. Streams into very wide tables are limited in number.
+**Still so.** A sender within a long row keeps its turn unless it [trickles](trickling-sender-keeps-its-turn.md). Streams into very wide tables are limited in number.
 
 **Tests.** `CountedRowsTest.aLongRowsMemoryGoes…` and `LongRowsTest.neitherALittle…`.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
+import winnow.KnownBug;
 import winnow.lab.cluster.Client;
 import winnow.lab.cluster.Pause;
 import winnow.lab.cluster.Sql;
@@ -139,6 +140,23 @@ class SlowClientsTest {
       }
       assertThat(endOf(steady)).endsWith("]}\n" + LAST_CHUNK);
       assertThat(endOf(stopped)).contains(DROPPED);
+    }
+  }
+
+  /** Its system opens the window only after far more than it reads in 5 s. */
+  @Test
+  void aVerySlowReaderIsNotDropped() throws Exception {
+    Connection db = connect();
+    long earlier = Sql.number(db, DROPS);
+    try (Socket first = post(SORTED);
+        Socket second = post(SORTED)) {
+      for (int look = 0; look < 600 && Sql.number(db, DROPS) == earlier; look++) {
+        first.getInputStream().skipNBytes(100);
+        second.getInputStream().skipNBytes(100);
+        Pause.millis(100);
+      }
+      String ends = endOf(first) + endOf(second);
+      KnownBug.shows(DROPPED, () -> assertThat(ends).doesNotContain("53200"));
     }
   }
 

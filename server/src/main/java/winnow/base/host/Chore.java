@@ -13,10 +13,24 @@ import winnow.base.row.WinnowException;
 public final class Chore extends Effort {
   private static final long PATIENCE_MILLIS = 15_000;
 
-  private Chore() {}
+  private static final long BRIEF_MILLIS = 300;
+
+  private final boolean brief;
+
+  private Chore(boolean brief) {
+    this.brief = brief;
+  }
 
   public static <T> T get(Supplier<T> work) {
-    return current() == null ? new Chore().asCurrent(work) : work.get();
+    return current() == null ? new Chore(false).asCurrent(work) : work.get();
+  }
+
+  /**
+   * For making a message or reading stored rows, on a thread that others may wait for and that has
+   * no other {@link Effort}. It may use the room that is kept for messages, and soon gives up.
+   */
+  public static <T> T briefly(Supplier<T> work) {
+    return current() == null ? new Chore(true).asCurrent(work) : work.get();
   }
 
   public static void run(Runnable work) {
@@ -29,9 +43,13 @@ public final class Chore extends Effort {
 
   @Override
   protected void findHeap(long bytes) {
-    if (!HeapRoom.await(() -> HeapRoom.admits(bytes), PATIENCE_MILLIS)) {
+    boolean found =
+        brief
+            ? HeapRoom.await(() -> HeapRoom.admitsMessage(bytes), BRIEF_MILLIS)
+            : HeapRoom.await(() -> HeapRoom.admits(bytes), PATIENCE_MILLIS);
+    if (!found) {
       throw new WinnowException(
-          SqlState.OUT_OF_MEMORY,
+          brief ? SqlState.UNAVAILABLE : SqlState.OUT_OF_MEMORY,
           "out of memory: this node's heap is full",
           null,
           Shortage.ofHeap());

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Chore;
 import winnow.base.host.Message;
 import winnow.base.host.Network;
 import winnow.base.row.SqlState;
@@ -99,7 +100,7 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to, int 
     return new Frame(replyKind, call, tag, cluster, to, from);
   }
 
-  /** The whole frame. Raises UNAVAILABLE without direct memory, since any message may be lost. */
+  /** The whole frame. Raises UNAVAILABLE without memory for it, since any message may be lost. */
   ByteBuf with(Type bodyType, Object body) {
     return with(bodyType, body, false);
   }
@@ -112,7 +113,7 @@ record Frame(Kind kind, long call, int tag, long cluster, int from, int to, int 
    */
   ByteBuf with(Type bodyType, Object body, boolean borrows) {
     try {
-      return encode(bodyType, body, borrows);
+      return Chore.briefly(() -> encode(bodyType, body, borrows));
     } catch (OutOfMemoryError _) {
       throw new WinnowException(SqlState.UNAVAILABLE, "the node is out of network memory");
     }

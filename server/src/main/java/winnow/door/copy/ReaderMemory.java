@@ -29,6 +29,9 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
   private static final long STUCK_MILLIS = 1_000;
   private static final long HEAP_WAIT_MILLIS = 10_000;
 
+  /** At this pace the largest row takes over four minutes. Slower is a trickle. */
+  private static final long NANOS_PER_BYTE = 1_000_000_000 / 32_000;
+
   private final MemoryPool spare;
   private final MemoryPool.Claim buffers;
   private final MemoryPool.Claim borrowed;
@@ -37,6 +40,7 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
   private long stateBytes;
   private long chunkBytes;
   private long rowBytes;
+  private long behindNanos;
   private @Nullable WinnowException refusal;
 
   public ReaderMemory(ClientMemory memory) {
@@ -97,6 +101,7 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
   /** Sets what the row in hand takes, with all its copies. */
   public void holdRow(long bytes) {
     rowBytes = bytes;
+    behindNanos = bytes > LONG_ROW_BYTES ? behindNanos : 0;
     settle();
   }
 
@@ -142,16 +147,28 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
     }
   }
 
+  /** Says that the sender has brought so many bytes, after a wait of so long. */
+  public void noteArrival(long bytes, long waitedNanos) {
+    if (rowBytes > LONG_ROW_BYTES) {
+      behindNanos = Math.max(0, behindNanos + waitedNanos - bytes * NANOS_PER_BYTE);
+    }
+  }
+
+  /** How far a sender that trickles has fallen behind in a long row. That counts as silence. */
+  public long behindNanos() {
+    return behindNanos;
+  }
+
   /** Whether others get nowhere for want of memory, some of which it has. */
   public boolean isInTheWay() {
     return usual.holdsUpOthers(STUCK_MILLIS) || oversized.holdsUpOthers(STUCK_MILLIS);
   }
 
-  /** What a sender is told that has stopped while its reader is in the way. */
+  /** What a sender is told that has stopped or trickles while its reader is in the way. */
   public static WinnowException gaveWay() {
     return new WinnowException(
         SqlState.OUT_OF_MEMORY,
-        "the rows stopped arriving, and their memory is needed",
+        "the rows stopped arriving or only trickle, and their memory is needed",
         "Send them again without long pauses, or use another node.");
   }
 
@@ -194,6 +211,7 @@ public final class ReaderMemory extends Effort implements AutoCloseable {
     stateBytes = 0;
     chunkBytes = 0;
     rowBytes = 0;
+    behindNanos = 0;
     buffers.close();
     borrowed.close();
     usual.close();

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.base.host.Host;
+import winnow.base.host.MemoryPool;
 import winnow.base.row.WinnowException;
 import winnow.cluster.ledger.catalog.Catalog;
 import winnow.door.definition.Subscription;
@@ -43,6 +44,7 @@ final class Subscriber {
   private final Subscription subscription;
   private final PasswordKeys keys;
   private final KafkaBudget budget;
+  private final MemoryPool clients;
   private final CountDownLatch stopped = new CountDownLatch(1);
   private final Counter stored;
   private final Counter rejected;
@@ -62,12 +64,14 @@ final class Subscriber {
       Sessions sessions,
       Subscription subscription,
       PasswordKeys keys,
-      KafkaBudget budget) {
+      KafkaBudget budget,
+      MemoryPool clients) {
     this.host = host;
     this.sessions = sessions;
     this.subscription = subscription;
     this.keys = keys;
     this.budget = budget;
+    this.clients = clients;
     progress = new ConsumerProgress(host::nowMillis);
     alarmedMillis = host.nowMillis();
     stored = counter("winnow.kafka.rows");
@@ -176,8 +180,11 @@ final class Subscriber {
   private void consume(Subscription withPassword, Session session, MessageRows rows)
       throws IOException {
     Consumer<List<KafkaMessage>> store = some -> store(session, rows, some);
-    try (BrokerLink link = new BrokerLink(withPassword.connection(), budget, progress::untimed)) {
+    try (ClientRoom room = new ClientRoom(clients, withPassword.connection().tls());
+        BrokerLink link = new BrokerLink(withPassword.connection(), budget, progress::untimed)) {
       KafkaTopic topic = KafkaTopic.describe(link, subscription.connection(), List.of());
+      room.holdFor(
+          topic.leaders().values().stream().map(KafkaTopic.Leader::broker).distinct().count());
       Catalog catalog = WinnowException.await(sessions.ledger().read()).catalog();
       TopicStart known = TopicStart.of(catalog, subscription);
       InformedBrokers informed = InformedBrokers.of(catalog, subscription);

@@ -51,6 +51,7 @@ public final class Subscribers {
   private final Host host;
   private final Ledger ledger;
   private final MemoryPool pool;
+  private final MemoryPool clients;
   private final PasswordKeys keys;
   private final Map<Job, Subscriber> running = new ConcurrentHashMap<>();
   private @Nullable LedgerState seen;
@@ -60,6 +61,7 @@ public final class Subscribers {
     this.host = host;
     this.ledger = ledger;
     pool = new MemoryPool(HeapShare.KAFKA.of(host));
+    clients = ClientRoom.poolOf(host.memoryBytes());
     keys = new PasswordKeys(host, ledger);
   }
 
@@ -146,7 +148,8 @@ public final class Subscribers {
           job,
           _ -> {
             Subscriber made =
-                new Subscriber(host, sessions, job.subscription, keys, new KafkaBudget(pool));
+                new Subscriber(
+                    host, sessions, job.subscription, keys, new KafkaBudget(pool), clients);
             return job.duty == Duty.RETRY ? made.startRetrying() : made.startConsuming();
           });
     }

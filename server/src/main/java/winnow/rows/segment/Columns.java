@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import winnow.base.host.Chore;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
 import winnow.base.row.WinnowException;
@@ -81,7 +82,7 @@ final class Columns {
     WinnowException awaited = null;
     for (int column : wanted) {
       try {
-        values.add(get(column).read(selected, supply));
+        values.add(Chore.briefly(() -> get(column).read(selected, supply)));
       } catch (WinnowException failure) {
         if (!ColdBytes.areAwaited(failure)) {
           throw failure;

@@ -122,6 +122,7 @@ final class LogCursor {
 
   /** This block, in an array of its own. */
   byte[] copy() {
+    Effort.copying(block.size());
     byte[] whole =
         run
             ? Arrays.copyOfRange(head, block.at(), block.at() + block.size())

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import winnow.base.host.Chore;
 import winnow.base.host.DiskFile;
 import winnow.base.row.Batch;
 import winnow.base.row.Column;
@@ -61,6 +62,10 @@ public final class LogReader implements Rows {
   /** It stops after the block that brings the values to this size. */
   @Override
   public Batch readWithin(int[] columns, int from, int to, long bytes) {
+    return Chore.briefly(() -> decode(columns, from, to, bytes));
+  }
+
+  private Batch decode(int[] columns, int from, int to, long bytes) {
     LogCursor cursor = take(Math.max(1, to));
     ColumnSink[] sinks = sinks(columns.length, to - from);
     // Even a read of no rows visits a block, which shows the columns' forms.
@@ -104,9 +109,10 @@ public final class LogReader implements Rows {
 
   @Override
   public Batch fetch(int[] columns, int[] offsets, int count) {
-    if (count == 0) {
-      return read(columns, 0, 0);
-    }
+    return count == 0 ? read(columns, 0, 0) : Chore.briefly(() -> pick(columns, offsets, count));
+  }
+
+  private Batch pick(int[] columns, int[] offsets, int count) {
     LogCursor cursor = take(offsets[count - 1] + 1);
     ColumnSink[] sinks = sinks(columns.length, count);
     for (int next = 0; next < count; ) {

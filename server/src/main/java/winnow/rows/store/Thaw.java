@@ -4,8 +4,10 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import winnow.base.host.Chore;
 import winnow.base.host.DiskRoom.Use;
 import winnow.base.row.Batch;
+import winnow.base.row.Effort;
 import winnow.base.row.SeqMap;
 import winnow.rows.segment.Segment;
 
@@ -27,7 +29,7 @@ record Thaw(ExtentFiles extentFiles, LogOrigins origins, DiskHealth health, Stub
           continue;
         }
         if (!segment.isStub()) {
-          write(segment, seqs.rows(), log);
+          Chore.run(() -> write(segment, seqs.rows(), log));
           return true;
         }
         stubbed.note(log, file);
@@ -51,7 +53,11 @@ record Thaw(ExtentFiles extentFiles, LogOrigins origins, DiskHealth health, Stub
       ExtentLog log = ExtentLog.create(id.extent(), draft);
       // A row may have megabytes, so a step takes only as many as the last have shown to fit.
       for (int step = 1; log.rows() < rows; ) {
-        Batch batch = segment.read(columns, log.rows(), Math.min(rows, log.rows() + step));
+        Batch batch =
+            segment.readWithin(
+                columns, log.rows(), Math.min(rows, log.rows() + step), LogBlock.MAX_BYTES);
+        // Packing takes a copy, and the block another.
+        Effort.copying(2 * batch.sizeBytes());
         for (byte[] block : LogBlock.encode(batch)) {
           new LogBlock(block, 0).place(id.extent(), log.rows());
           log.append(List.of(block));

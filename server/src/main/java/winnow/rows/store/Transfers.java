@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import winnow.base.host.Chore;
 import winnow.base.host.DiskFile;
 import winnow.base.host.DiskRoom.Use;
 import winnow.base.host.Host;
@@ -158,7 +159,7 @@ public final class Transfers {
 
   private Chunk lend(Pull pull) {
     if (!pull.file().segment()) {
-      return new Chunk(blocksFor(pull), pull.to(), health.delaysFeeds());
+      return new Chunk(Chore.briefly(() -> blocksFor(pull)), pull.to(), health.delaysFeeds());
     }
     if (!host.disk().exists(pull.file().path())) {
       throw ExtentFiles.lacks(pull.file());

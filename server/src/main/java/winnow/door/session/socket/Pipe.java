@@ -184,15 +184,15 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
   public Object take(long limitMillis, int announcedBytes) {
     count(-takenBytes);
     takenBytes = 0;
+    ReaderMemory paid = ReaderMemory.ofThread();
+    long askedNanos = paid == null ? 0 : System.nanoTime();
     if (arrived.isEmpty()) {
       outputBuffers.close();
       missingBytes.set(announcedBytes);
       try {
         BooleanSupplier hasNews = this::hasNews;
-        ReaderMemory paid = ReaderMemory.ofThread();
         if (paid != null) {
-          long start = System.nanoTime();
-          hasNews = () -> hasNewsFor(paid, start);
+          hasNews = () -> hasNewsFor(paid, askedNanos - paid.behindNanos());
         }
         if (!await(hasNews, limitMillis, queryBytes.getAsLong())) {
           dropCursors.accept(PausedReaders.dropped());
@@ -211,6 +211,9 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
       resumeReading();
     }
     takenBytes = size(message);
+    if (paid != null) {
+      paid.noteArrival(length(message), System.nanoTime() - askedNanos);
+    }
     return message;
   }
 
@@ -446,6 +449,14 @@ public final class Pipe extends ChannelInboundHandlerAdapter {
       count(-size(message));
       ReferenceCountUtil.release(message);
     }
+  }
+
+  private static int length(Object message) {
+    return switch (message) {
+      case ByteBuf bytes -> bytes.readableBytes();
+      case ByteBufHolder holder -> holder.content().readableBytes();
+      default -> 0;
+    };
   }
 
   private static int size(Object message) {
