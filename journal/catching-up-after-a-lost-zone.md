@@ -34,6 +34,9 @@ The figure is a seed's longest wait for an acknowledgement. Any change of order 
 
 The last two rows gain nothing that this model can tell from chance. The window never binds in it, since its rows are a hundredth.
 
+On real nodes, `winnow promises` cut off, paused and destroyed a zone of 18 with `judge.directNodes=4`, and found no broken promise. The first two stood for 2.0 and 2.1 s, each with an election.
+On four cores, three runs each, the slowest write took 0.11 to 0.17 s as two of five nodes returned together, and 0.15 to 0.21 s as three nodes grew to nine.
+
 ## What failed
 
 | Tried | Result |
@@ -49,5 +52,5 @@ The last two rows gain nothing that this model can tell from chance. The window 
 - Each holder of a chain that is no neighbour of its writer gets one small answer more. Below 100 nodes, each keeps about seven more links.
 - A zone whose link stalls for half a second now also fails the calls to it, as a broken link does.
 - **Two of those 32 seeds still take 5.1 s.** In such seeds a heavy writer or its holder is among the slowest nodes, and has no idle time before the cut either. It is also a corner, and nothing takes that duty from a node that is merely full.
-- **The burst is not mended.** On the 431 machines it asked for half of all cores, of machines whose speeds differ twofold, with compilers at work. Every round needs nearly all of them.
+- **The burst is not mended.** On the 431 machines it asked for half of all cores, of machines whose speeds differ twofold, with compilers at work. Every round needs nearly all of them. In the simulator, four seeds still wait 7.8 to 9.7 s.
 - The slow leader, and the second election, are not touched by this.

@@ -9,4 +9,7 @@ They do that after five overdue times, which is 3 s on prompt nodes, and far lon
 
 **Fix.** The corner is that of the first addressee which still has a column. That seed now stands for 0.6 s.
 
+**What is left.** A newcomer is a corner and a holder at once, before its links are open. On simulated cores that are 5 to 15 times as slow as usual, the watermark still stood for 0.8 to 2.5 s in 16 seeds. That was not traced further.
+On 18 real nodes with the overlay, which shared four cores, it stood for 2.9 s as six started empty, and a write took 7.5 s. The 40 nodes were not run again.
+
 **Test.** `LargeClusterTest.aRoundThatIsLateWhileAMemberIsReplacedWaitsOnlyBriefly`, which stood for 3.2 s before.

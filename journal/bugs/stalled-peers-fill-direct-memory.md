@@ -16,4 +16,7 @@ Counting only what the channels had taken still ran out at call 73, since caller
 
 **Still open.** Meanwhile a large request or answer to a healthy peer is refused too. A peer that has just stopped looks healthy, and one large frame for each is too much. Such frames would have to wait on the heap, under a budget, and go in slices as appends do.
 
+That was weighed again, and not built. One frame for each of 40 peers is a third of a small node's heap, which no budget has to spare, so a loss of 4 s would become a crash.
+Letting only requests wait, unencoded, would pass the test. But most large frames are answers, and those would still be refused.
+
 **Test.** `StalledPeersTest`, whose last check is the known bug.
