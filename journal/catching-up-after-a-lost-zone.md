@@ -37,6 +37,19 @@ The last two rows gain nothing that this model can tell from chance. The window 
 On real nodes, `winnow promises` cut off, paused and destroyed a zone of 18 with `judge.directNodes=4`, and found no broken promise. The first two stood for 2.0 and 2.1 s, each with an election.
 On four cores, three runs each, the slowest write took 0.11 to 0.17 s as two of five nodes returned together, and 0.15 to 0.21 s as three nodes grew to nine.
 
+## On 200 machines
+
+The leader's zone was cut off for 25 s at 1.5 million rows a second, once for each build. **That shows no gain in rows that were in time.**
+
+| | Rows in time | The watermark stood | Acknowledged, p50 and p99 | The heaviest feed |
+|---|---|---|---|---|
+| e87d3d56 | 77.5% | 3.5 s | 0.75 and 4.6 s | Its node was outside the zone. It fell 8.5 s behind, and caught up. |
+| da144dd1, with these changes | 75.6% | 2.0 s | 0.77 and 14.3 s | Its node was lost. On another it fell 16 s behind, and stayed 14 s behind to the end. |
+
+That feed has a sixth of all rows, so the p99 is its own. The runs lost different zones, and only the second made it move. By the end, the next feeds were 1.5 s behind, so it was held up by its own node and not by the rounds.
+In an earlier step that machine had been only 14 to 50% idle with an eightieth of those rows, and its host took a quarter of its core. The feed's first node was about 40% busy. So it probably had no time to catch up.
+No meters were kept for the cut itself, so this is not proved, and a worsening is not ruled out. The changes were kept. Nothing moves a feed off a node that cannot carry it.
+
 ## What failed
 
 | Tried | Result |
