@@ -12,6 +12,7 @@
 | `LateWritesTest` | A broken invariant, `fromKey > toKey`, in its first crowded run | To play a node that is behind, it showed an old state to all services. The sequencer, whose state never goes back, took a range of rounds backwards. No trace was kept, so this is from reading. | Only sessions see the old state. `EmbeddedNode` now reports a broken invariant with its trace. |
 | `KeeperRaceTest` | A report took 2.7 s of the 2 allowed, in one crowded run, and 2.2 s in another. | The paused keeper happened to lead the ledger, and the election took two terms. The test assumed that no query in a block asks the leader, but each does. With elections of 4 s, it failed both runs that paused the leader, and neither of the two others. | It makes its table anew until the leader is none of its keepers, and the 2 s stay. A second case makes the leader the first keeper, and allows 5 s more for the election. |
 | `OrderlyStopTest` | It hung, past its own limit, in one crowded run. | A node stopped in order while it was another zone's turn, so the rolling restart failed. A failed job of a `Crew` is never done, and the feed waited for that. A tester (a model) on the same machine had sent SIGTERM to a stale process id, which had gone to that node. | The feed ends when the restart fails. |
+| `ForgottenTimesTest` | "No watermark is known" for the present, in a full check, long before any time was forgotten | It asked just after the cluster's first rows. Their stamp, the very first, went on growing for up to 250 ms, and a time within it has no stamp before it. A query 130 ms late was refused so in 11 of 12 new clusters. | A second statement ends that stamp first: 0 of 12. The server is unchanged, and still refuses those 250 ms. |
 | `HarnessTest` | It found two files where it expected one, every time. | A sole voter had come to leave a link beside its note. | It asks only that the class's folder is used. |
 
 One failure of a full check was the product's, and came every time. Three tests of `WidenedTableTest` got `this node's heap is full` at `COMMIT`. A commit had begun to wait for room in the heap, and asked for the unpacked NULLs of new columns too, which are made a block at a time. It now asks only for the rows that it reads from its spool. No release had it.

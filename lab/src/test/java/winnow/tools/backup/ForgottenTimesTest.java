@@ -32,6 +32,8 @@ class ForgottenTimesTest {
         Connection db = node.connect(0)) {
       execute(db, "CREATE TABLE gone (id int PRIMARY KEY); CREATE TABLE t (id int PRIMARY KEY)");
       execute(db, "INSERT INTO gone SELECT generate_series(1, 100)");
+      // A time within the very first stamp has no watermark, so a second statement ends that stamp.
+      execute(db, "INSERT INTO gone VALUES (101), (102)");
       while (node.ledger().state().timeline().pages() == 0) {
         addStamp(db);
       }
