@@ -30,6 +30,7 @@ A block over 256 KiB is copied once more at each end. Fetches and pages have a n
 `min` with `max` of them, a sort by them, and at times a `GROUP BY` of them. So are most of thirteen that run at once, and on `200m`
 a backup. Raising the overdraft is no way out, since the heap itself is the limit. Operators would have to keep such values on disk.
 `FullHeapTest.theLeastAndGreatest…` is expected to fail.
+An aggregate without keys was tried without its reserve of half as much again for growth. It asked for 16 MB in place of 23, and was refused all the same.
 
 `HeapRoom` is asked only where a dump or a search showed a large array. Answers to clients
 do not ask, and rely on 12 MB that it keeps spare. Pages that go through a relay are not withheld. So this is no proof that a heap
