@@ -141,6 +141,22 @@ On 431 machines [the rush collapsed](bugs/late-keepers-asked-all-holders.md), si
 | A keeper goes round the splitters that have failed | In overload each would choose others, so up to six would read a stretch. Not built. |
 | Unread slices take split steps too | Their budget holds each back at other times, so few would find their parts. Those that were read in the last minute do. |
 
+**On 200 machines, splitters read each row up to three times.** The three projections need 4.5 million numbers a second. They read 6.4 million in the warm main job, 9.9 million after a restart, and 14 million in the rush, with next to no shared steps. That is one run each.
+The code before had no such meter, so it is not known how much of this it did too. A simulation of 36 nodes on slow cores and 8 slices found a cause. One run each, at two slownesses:
+
+| | Reads of each number | A read's p95, s | Reads, on cores 1.4 times as slow | p95 there |
+|---|---|---|---|---|
+| As it was | 1.47 | 1.4 | 1.54 | 4.8 |
+| No limit on a splitter's reads at once, which was the first guess | 1.47 | 1.4 | 1.58 | 4.7 |
+| A late splitter is never raced | 0.99 | 1.9 | 1.05 | 6.0 |
+| It is raced, and never gone round | 1.11 | 1.3 | 1.10 | 3.9 |
+| It is not gone round if its answer comes within twice the time | 1.11 | 1.3 | 1.20 | 5.0 |
+| **It is gone round once it has been outrun four times in a row** | 1.11 | 1.3 | 1.12 | 4.1 |
+
+The slower cores were past their limit, and up to 58 of 200 reads had no answer when a run ended, and 42 with the chosen rule. Those times say little.
+Under load any splitter is outrun by chance, and one such loss sent that slice to the next splitter for 30 s. Each slice decides alone, so both then read the same stretches. `SplitStepsTest.slicesAgreeOnTheirSplittersUnderLoad` counts the reads.
+**The new rule has not run on many machines.** The simulation reached 1.5 reads and not 3, so races themselves may be the larger part there: any one of 32 keepers can start one, also while the splitter only waits for the holders. The next thing to try is to ask the splitter whether it is waiting, and race it only if it is not.
+
 **Making a projection still reads the rows once for each slice.** Stretches do not suit it: 16 billion rows are half a million stretches, each with a call from every slice, and a stretch is too short for groups to meet. Netting has a group for every eight rows in long runs, and nearly one for each row in a stretch.
 A builder that made all slices of an interval could take only a 64th of the rows for the same room on disk, so the keeper would again do most of the merging, which builders are there to spare it. It needs a shuffle in two stages. Not built.
 

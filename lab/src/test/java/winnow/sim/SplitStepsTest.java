@@ -45,6 +45,19 @@ class SplitStepsTest {
     kept.check(answers);
   }
 
+  /** On such cores, any splitter is outrun now and then. */
+  @Test
+  void slicesAgreeOnTheirSplittersUnderLoad() {
+    KeptCounts many = new KeptCounts(500, 8, 65_536);
+    many.run.limitCores(10);
+    many.readFor(3000);
+    double read = many.splitNumbers();
+    long from = many.run.state().watermark();
+    many.readFor(10_000);
+    double numbers = (double) (many.run.state().watermark() - from);
+    assertThat((many.splitNumbers() - read) / numbers).isBetween(0.7, 1.3);
+  }
+
   @Test
   void slicesAskTheHoldersIfNoSplitterIsLeft() {
     KeptCounts two = new KeptCounts(500, 2, 65_536);

@@ -30,9 +30,6 @@ final class SplitCall {
 
   private static final int LATE = 3;
 
-  /** One that the next has outrun is gone round for so long, since every step would wait for it. */
-  private static final long OUTRUN_MILLIS = 30_000;
-
   /** The usual time follows about so many answers. */
   private static final int RECENT_ANSWERS = 16;
 
@@ -89,8 +86,7 @@ final class SplitCall {
   }
 
   private boolean isOutrun(Standby standby) {
-    return keeper.nowMillis()
-        < slice.splits.outrunUntilMillis.getOrDefault(standby.node, Long.MIN_VALUE);
+    return slice.splits.goesRound(standby.node, keeper.nowMillis());
   }
 
   private boolean isFull(Standby standby) {
@@ -131,9 +127,8 @@ final class SplitCall {
       slice.splits.answerMillis +=
           (keeper.nowMillis() - sentMillis - slice.splits.answerMillis) / RECENT_ANSWERS;
       patience().retries().succeeded();
-      earlier.forEach(
-          late ->
-              slice.splits.outrunUntilMillis.put(late.node, keeper.nowMillis() + OUTRUN_MILLIS));
+      slice.splits.noteAnswer(standby.node);
+      earlier.forEach(late -> slice.splits.noteOutrun(late.node, keeper.nowMillis()));
       result.complete(gained);
     } else if (KeptSlice.isOfARow(failure)
         || (pending.isEmpty() && (unasked.isEmpty() || isForgotten(failure)))) {

@@ -11,14 +11,40 @@ final class SplitProgress {
   /** A step that found no memory is tried again with this part of its stretches. */
   private static final int SHORTER = 4;
 
+  /**
+   * A splitter that is outrun so often in a row is gone round for a while, since every step would
+   * wait for it. Under load any is outrun now and then, and the stretches of one that only some
+   * slices go round are read twice.
+   */
+  private static final int TELLING_OUTRUNS = 4;
+
+  private static final long OUTRUN_MILLIS = 30_000;
+
   /** How long their answers have lately taken. */
   long answerMillis;
 
   /** By node, until when they go round it. */
-  final Map<Integer, Long> outrunUntilMillis = new HashMap<>();
+  private final Map<Integer, Long> outrunUntilMillis = new HashMap<>();
+
+  /** By node, how often it has been outrun since it last answered first. */
+  private final Map<Integer, Integer> outruns = new HashMap<>();
 
   private final Failing failing = new Failing();
   private int mostStretches = MOST_STRETCHES;
+
+  void noteAnswer(int node) {
+    outruns.remove(node);
+  }
+
+  void noteOutrun(int node, long nowMillis) {
+    if (outruns.merge(node, 1, Integer::sum) >= TELLING_OUTRUNS) {
+      outrunUntilMillis.put(node, nowMillis + OUTRUN_MILLIS);
+    }
+  }
+
+  boolean goesRound(int node, long nowMillis) {
+    return nowMillis < outrunUntilMillis.getOrDefault(node, Long.MIN_VALUE);
+  }
 
   int mostStretches() {
     return mostStretches;
