@@ -43,7 +43,7 @@ Three (models) each had an hour with e87d3d56, and two then tried to break the f
 | The operator's tools and upgrades | 3 | 2 |
 | Clients, Kafka and small heaps | 6 | 2 |
 | The fixes of disks, members and keepers | 4 | 3, each caused by a fix |
-| The fixes of swaps, sinks, backups and crashes | 9 | 4. Four others were new refusals. |
+| The fixes of swaps, sinks, backups and crashes | 12 | 6. Five others were new refusals. |
 
 Recorded histories under faults again showed nothing, with a minority's clocks wrong too. A history with *two* swapping clients showed the first loss in swaps. The check of copies has now been mended in four rounds: it infers intent from names, and each inference has had a case against it.
 

@@ -11,7 +11,9 @@
 **Not chosen.** Passing the links on to the successor at a swap. A copy that is only kept would then forbid every later drop of an old table, and a drop that comes before the rename has no successor yet.
 
 **Bugs of this fix,** found by its tester (a model), who ran 754 generated sequences on both builds. A nightly exchange of two names was refused, and so was a second table that is swapped through the name `next`: a name that only serves to prepare tables was taken for a fed one.
-A holder that was made under the name is now passed over if it gets the taker's name, or leaves its own to a new table. A copy of an overtaken copy was not checked once the first source was gone, and is now.
+Passing over each holder that was made under the name let two losses through again, since a table that is made and renamed in one transaction seems made under the fed name. Now a source's name counts for a new table only if an earlier copy was made while the source had it, and an exchange is free only if its holder was made under a free name. A copy of an overtaken copy was not checked once the first source was gone, and is now.
+
+**Cost.** Of 339 generated sequences of copies, swaps and drops, none lost a row, and 23 were rightly refused. Another 20 were newly refused although no fed row was at stake, mostly since the holder's copied rows count as new. The hint's catch-up gets past that.
 
 **Open.** `DROP TABLE t` in a transaction of its own is not refused for an overtaken copy, or for the name's earlier holder, although a rename may follow. Nothing tells it from an ordinary drop beside a copy that is only kept, or from clearing up after a swap.
 `SwappedCopyTest.aDropThatComesBefore…` is expected to fail.

@@ -256,6 +256,49 @@ class SwappedCopyTest {
   }
 
   @Test
+  void aSwapIsNotTakenBackByAnExchangeOfNames() throws SQLException {
+    run(admin, COPY + "TABLE t@" + SWAP);
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    String exchange =
+        "ALTER TABLE t@ RENAME TO next@; ALTER TABLE old@ RENAME TO t@; ALTER TABLE next@ RENAME TO old@";
+
+    assertThatThrownBy(() -> run(admin, exchange)).hasMessageContaining("lacks the rows");
+  }
+
+  @Test
+  void aNewTableThatIsFilledFromAnOvertakenCopyDoesNotGetTheName() throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY.replace("next", "kept") + "TABLE t@");
+    run(admin, COPY + "TABLE t@" + RENAMES);
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    run(admin, "ALTER TABLE t@ RENAME TO previous@");
+
+    assertThatThrownBy(() -> run(admin, COPY.replace("next", "t") + "TABLE kept@"))
+        .hasMessageContaining("lacks the rows");
+  }
+
+  @Test
+  void aSwapInSeparateStatementsLeavesTheOldTableFree() throws SQLException {
+    run(admin, "DROP VIEW v@;" + COPY + "TABLE t@");
+    run(admin, "ALTER TABLE t@ RENAME TO old@");
+    run(admin, "ALTER TABLE next@ RENAME TO t@");
+    run(admin, "ALTER TABLE old@ EXPIRE BEFORE " + number(admin, "SELECT watermark()"));
+
+    run(admin, "DROP TABLE old@");
+
+    assertThat(count()).isEqualTo(1);
+  }
+
+  @Test
+  void aCopyOfTheOldTableIsOvertakenFromTheStart() throws SQLException {
+    run(admin, COPY + "TABLE t@" + SWAP);
+    run(feed, "INSERT INTO t@ VALUES (2)");
+    run(admin, COPY + "TABLE old@");
+    run(admin, "DROP TABLE old@");
+
+    assertThatThrownBy(() -> run(admin, RENAMES)).hasMessageContaining("lacks the rows");
+  }
+
+  @Test
   void aNightlyJobMayExchangeTwoNames() throws SQLException {
     run(admin, "DROP VIEW v@");
 
@@ -263,7 +306,10 @@ class SwappedCopyTest {
       run(admin, "DROP TABLE IF EXISTS next@");
       run(admin, COPY + "TABLE t@");
       run(admin, "INSERT INTO next@ VALUES (" + night + ")");
-      run(admin, RENAMES + "; ALTER TABLE old@ RENAME TO next@");
+      String exchange = RENAMES + "; ALTER TABLE old@ RENAME TO next@";
+      for (String step : night == 3 ? List.of(exchange) : Splitter.on(';').split(exchange)) {
+        run(admin, step);
+      }
     }
 
     assertThat(count()).isEqualTo(4);

@@ -55,14 +55,18 @@ public record NameHistory(TreePMap<String, List<NameHistory.Meaning>> byName) {
     return byName.keySet().stream().filter(name -> hasMeant(name, target));
   }
 
+  /** From which watermark a target last had a name, or 0. */
+  public long givenAt(String name, long target) {
+    return of(name).stream()
+        .filter(one -> one.target == target)
+        .mapToLong(Meaning::from)
+        .max()
+        .orElse(0);
+  }
+
   /** Whether a target has had no name before it last got this one. */
   public boolean wasFirstGiven(String name, long target) {
-    long from =
-        of(name).stream()
-            .filter(one -> one.target == target)
-            .mapToLong(Meaning::from)
-            .max()
-            .orElse(0);
+    long from = givenAt(name, target);
     return byName.values().stream()
         .flatMap(List::stream)
         .noneMatch(one -> one.target == target && one.from < from);

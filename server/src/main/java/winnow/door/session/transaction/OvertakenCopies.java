@@ -30,7 +30,7 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
     for (long id : changed) {
       Table taker = after.table(id);
       Table holder = taker == null ? null : Swaps.holderOf(before, taker.name());
-      if (taker == null || holder == null || holder.id() == id || isScratchName(taker, holder)) {
+      if (taker == null || holder == null || holder.id() == id) {
         continue;
       }
       String name = taker.name();
@@ -39,27 +39,49 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
       if (sources.contains(holder.id())) {
         continue;
       }
-      if (names().hasMeant(name, id)) {
+      if (!names().hasMeant(name, id)) {
+        if (isOvertaken(taker, holder, sources)) {
+          implied.add(new Link(id, holder.id(), 0));
+        }
+      } else if (!stepsDown(taker, holder)) {
         implied.add(new Link(id, holder.id(), names().lostAt(name, id)));
-      } else if (Stream.concat(Stream.of(id), sources.stream())
-              .anyMatch(copy -> new DroppedSource(copy, name).isKnownTo(before))
-          || sources.stream().anyMatch(source -> names().hasMeant(name, source))) {
-        implied.add(new Link(id, holder.id(), 0));
       }
     }
     return implied;
   }
 
+  /** Under what may be a scratch name, a new table counts only through an earlier copy. */
+  private boolean isOvertaken(Table taker, Table holder, List<Long> sources) {
+    String name = taker.name();
+    boolean isNew = Relations.name(before, taker.id()) == null;
+    boolean mayBeScratch = isNew && names().wasFirstGiven(name, holder.id());
+    if (!mayBeScratch
+        && Stream.concat(Stream.of(taker.id()), sources.stream())
+            .anyMatch(copy -> new DroppedSource(copy, name).isKnownTo(before))) {
+      return true;
+    }
+    return sources.stream()
+        .filter(source -> names().hasMeant(name, source))
+        .anyMatch(
+            source ->
+                !mayBeScratch
+                    || sources.stream()
+                        .anyMatch(
+                            copy ->
+                                copy > source && Swaps.hadNameBeside(before, source, name, copy)));
+  }
+
   /**
-   * Whether the name only serves to prepare tables. Its holder was made under it, and has given it
-   * up for the taker's name, or has left it to a new table.
+   * Whether it goes back to a name under which tables are only prepared: the holder was made under
+   * that while it was free, and has one of the taker's names in exchange.
    */
-  private boolean isScratchName(Table taker, Table holder) {
-    String was = Relations.name(before, taker.id());
+  private boolean stepsDown(Table taker, Table holder) {
+    String name = taker.name();
     Table becomes = after.table(holder.id());
-    return names().wasFirstGiven(taker.name(), holder.id())
-        && becomes != null
-        && (was == null || becomes.name().equals(was));
+    return becomes != null
+        && names().hasMeant(becomes.name(), taker.id())
+        && names().wasFirstGiven(name, holder.id())
+        && names().givenAt(name, holder.id()) > names().lostAt(name, taker.id());
   }
 
   /** Notes the names of the sources that are dropped, and forgets those that no copy needs. */
@@ -83,7 +105,7 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
     }
     Stream<String> inherited =
         DroppedSource.all(before).stream()
-            .filter(earlier -> earlier.copy() == source.id())
+            .filter(its -> its.copy() == source.id())
             .map(DroppedSource::name);
     return Streams.concat(Stream.of(source.name()), names().namesOf(source.id()), inherited)
         .map(name -> new DroppedSource(copy.id(), name))

@@ -15,6 +15,7 @@ import winnow.cluster.ledger.Restoration;
 import winnow.cluster.ledger.TableCopy;
 import winnow.cluster.ledger.TableSources.Link;
 import winnow.cluster.ledger.catalog.Catalog;
+import winnow.cluster.ledger.catalog.NameHistory;
 import winnow.cluster.ledger.catalog.Relations;
 
 /**
@@ -155,11 +156,28 @@ record Swaps(LedgerState before, Catalog after, List<Link> links) {
         .toList();
   }
 
-  /** A name that the source has left earlier may be one under which copies are only prepared. */
   private boolean isReplaced(Table source, @Nullable Table copy) {
     return copy != null
         && givesWay(source, copy)
-        && (after.table(source.id()) == null || copy.name().equals(source.name()));
+        && (after.table(source.id()) == null
+            || hadNameBeside(before.catalog(), source.id(), copy.name(), copy.id()));
+  }
+
+  /**
+   * Whether a table has a name, or still had it when a copy was made. One that it had left by then
+   * may be a name under which copies are only prepared.
+   */
+  static boolean hadNameBeside(Catalog catalog, long table, String name, long copy) {
+    NameHistory names = catalog.objects().past().names();
+    String copysName = Relations.name(catalog, copy);
+    if (name.equals(Relations.name(catalog, table))) {
+      return true;
+    }
+    if (copysName == null || !names.hasMeant(name, table)) {
+      return false;
+    }
+    long made = names.namesOf(copy).mapToLong(its -> names.givenAt(its, copy)).min().orElse(0);
+    return names.lostAt(name, table) > made;
   }
 
   /**
