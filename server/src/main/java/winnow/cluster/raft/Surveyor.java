@@ -197,15 +197,19 @@ public final class Surveyor {
 
   /**
    * Those who may have become voters since a sole voter's folder was written. A newcomer that had
-   * failed by then counts as one that had never come: it is awaited if its address is {@linkplain
-   * #expect expected}.
+   * failed by then counts as one that had never come, but only if the wait for each {@linkplain
+   * #expect expected} address goes on without it. The ledger forgets where a member was before, so
+   * any known address without another member may have been that newcomer's.
    */
   private Set<Integer> awaitedIfAlone() {
-    Set<Integer> awaited = roster.others();
-    roster.cluster().failedNewcomers().stream()
-        .filter(newcomer -> !unheardSeeds.contains(newcomer.place().link()))
-        .forEach(newcomer -> awaited.remove(newcomer.id()));
-    return awaited;
+    Set<Integer> rest = roster.others();
+    roster.cluster().failedNewcomers().forEach(newcomer -> rest.remove(newcomer.id()));
+    Set<String> unwatched = new HashSet<>(unheardSeeds);
+    strangers().forEach(unwatched::remove);
+    unwatched.removeAll(givenUp);
+    unwatched.remove(roster.caller().link());
+    rest.forEach(member -> roster.addressOf(member).ifPresent(unwatched::remove));
+    return unwatched.isEmpty() ? rest : roster.others();
   }
 
   boolean isBusy() {

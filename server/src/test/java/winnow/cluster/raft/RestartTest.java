@@ -120,6 +120,9 @@ class RestartTest {
       founder.start();
 
       assertThat(version(founder)).isEqualTo(version);
+      founder.stop();
+      founder.start(cluster.links(), null);
+      assertThat(version(founder)).as("with its own address as a seed").isEqualTo(version);
     }
   }
 
@@ -141,6 +144,27 @@ class RestartTest {
       founder.holdClock(false);
 
       founder.start(down ? List.of(planned) : List.of(), null);
+
+      await("service or a long wait", () -> founder.serves() || founder.giveUp().isNotable());
+      assertThat(founder.awaited()).containsExactly("2");
+    }
+  }
+
+  @Test
+  void anImageWaitsForAFailedNewcomerThatHasLeftTheAddressInItsOptions() {
+    try (TestCluster cluster = new TestCluster(folder, Map.of())) {
+      TestNode founder = cluster.node(0);
+      List<String> planned = List.of(TestPorts.freeAddress());
+      founder.start(planned, new RaftLedger.Founding(0));
+      Member.Place first = TestNode.place(planned.getFirst(), "");
+      Member.Place second = TestNode.place(TestPorts.freeAddress(), "");
+      retry(() -> founder.ledger().propose(new MemberCommand.Join(2, first, true)));
+      await("its papers", () -> founder.knownMembers() == 2);
+      retry(() -> founder.ledger().propose(new MemberCommand.Move(2, second)));
+      awaitState(founder, state -> !state.cluster().isUp(2));
+      founder.stop();
+
+      founder.start(planned, null);
 
       await("service or a long wait", () -> founder.serves() || founder.giveUp().isNotable());
       assertThat(founder.awaited()).containsExactly("2");
