@@ -114,6 +114,35 @@ class StandbyRestoreTest {
     }
   }
 
+  /** The block's watermark comes to lie inside the backup's statement. */
+  @Test
+  void aBlockThatIsOpenAcrossSuchARestoreReadsNoMore() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (ProcessCluster old = ProcessCluster.start(dir.resolve("old"), 1);
+        Connection own = old.connect(0)) {
+      execute(own, "CREATE TABLE t (id int PRIMARY KEY)");
+      execute(own, "INSERT INTO t VALUES (1), (2)");
+      run(old, "backup", backup);
+    }
+    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1);
+        Connection block = fresh.connect(0)) {
+      execute(block, "CREATE VIEW health AS SELECT 0 AS n");
+      execute(block, "CREATE OR REPLACE VIEW health AS SELECT 1 AS n");
+      execute(block, "BEGIN");
+      assertThat(number(block, "SELECT watermark()")).isEqualTo(1);
+
+      assertThat(run(fresh, "restore", backup)).endsWith("exit 0");
+
+      assertThatThrownBy(() -> rows(block, "SELECT count(*) FROM t"))
+          .hasMessageContaining("a restore has given this transaction's watermark to other rows")
+          .isInstanceOfSatisfying(
+              SQLException.class, refusal -> assertThat(refusal.getSQLState()).isEqualTo("40001"));
+      execute(block, "ROLLBACK");
+      execute(block, "BEGIN");
+      assertThat(rows(block, "TABLE t ORDER BY 1")).containsExactly("1", "2");
+    }
+  }
+
   @Test
   void aKeyIndexThatMissedTheStartOfSuchARestoreHidesNoKey() throws Exception {
     Path backup = dir.resolve("backup");

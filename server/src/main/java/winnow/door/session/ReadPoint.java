@@ -67,7 +67,7 @@ record ReadPoint(LedgerState state, long watermark, boolean chosen) {
       session.notify(
           Notice.note("the watermark is " + lagMillis / 1000 + " s behind acknowledged rows"));
     }
-    return new ReadPoint(state, transaction.pin(state.watermark()), false);
+    return new ReadPoint(state, transaction.pin(state, state.watermark()), false);
   }
 
   static ReadPoint at(Sessions node, LedgerState read, long asOf) {

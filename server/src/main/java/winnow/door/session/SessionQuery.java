@@ -290,7 +290,7 @@ public final class SessionQuery {
       return false;
     }
     session.transaction().unpin();
-    session.transaction().pin(watermark);
+    session.transaction().pin(later, watermark);
     return true;
   }
 

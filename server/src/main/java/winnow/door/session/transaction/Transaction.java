@@ -17,6 +17,7 @@ import winnow.base.row.Field;
 import winnow.base.row.SqlState;
 import winnow.base.row.Table;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Barriers;
 import winnow.cluster.ledger.CatalogCommit;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.Premise;
@@ -57,6 +58,9 @@ public final class Transaction {
   private long statementMicros = UNPINNED;
   private long acknowledged;
   private long number;
+
+  /** The watermark holds only in states with the same {@link Barriers#rewoundAt}. */
+  private long watermarkRewoundAt;
 
   private boolean caughtUp;
   private boolean queried;
@@ -256,10 +260,16 @@ public final class Transaction {
     watermark = UNPINNED;
   }
 
-  /** The watermark to read at: after BEGIN, the first that was offered. */
-  public long pin(long current) {
+  /** The watermark to read at in this state: after BEGIN, the first that was offered. */
+  public long pin(LedgerState state, long current) {
     if (!isPinned()) {
       watermark = current;
+      watermarkRewoundAt = state.barriers().rewoundAt();
+    } else if (watermarkRewoundAt != state.barriers().rewoundAt()) {
+      throw new WinnowException(
+          Conflicts.CONFLICT,
+          "a restore has given this transaction's watermark to other rows",
+          "Begin the transaction again.");
     }
     return watermark;
   }
