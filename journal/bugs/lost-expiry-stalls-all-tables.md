@@ -33,4 +33,7 @@ And a file that exists is never given up, however it reads. Trying it for ten mi
 **Two more holes in the first version.** If the lost rows had no verdicts themselves, their round lacked its count, and stood even after a drop. Their holders now give `PlaceholderKeys` for them.
 And a checkpoint reads no row through a query, so it would have saved the doubted verdicts for a restore to show. A backup's cut now checks for doubt.
 
-**Tests.** `LostEntriesTest.theKeysOfAStubServeUntilItsRowsExpireAgain`, `otherTablesAreJudgedAfterADropIsLost`, `aResendOfALostKey…`, `lostRowsThatHadNoVerdicts…` and `keysAreNotGivenUpWhileAHolderIsAway`.
+**A retired holder was taken for a lost one.** A rebuild keeps its lists of holders. If all on one were drained meanwhile, none had to answer, and the copy could report sound keys as lost. The same tester saw this in the code, and it was not shown on real nodes.
+Now a holder is excused only if it was already retired in the state that listed it. Otherwise the rebuild goes on with new lists.
+
+**Tests.** `LostKeysTest`, `LostEntriesTest.theKeysOfAStubServeUntilItsRowsExpireAgain`, `otherTablesAreJudgedAfterADropIsLost`, `aResendOfALostKey…`, `lostRowsThatHadNoVerdicts…` and `keysAreNotGivenUpWhileAHolderIsAway`.

@@ -14,6 +14,7 @@ import winnow.base.host.Network;
 import winnow.base.host.Setting;
 import winnow.base.row.SqlState;
 import winnow.base.row.WinnowException;
+import winnow.cluster.ledger.Cluster;
 import winnow.cluster.ledger.KeyMap;
 import winnow.cluster.ledger.LedgerState;
 import winnow.cluster.ledger.LifetimeCommand.LoseKeys;
@@ -67,10 +68,16 @@ final class LostKeys {
         : failure;
   }
 
-  /** Asks the holders in turn. If none answers, {@link #tableOf} tells whether any ever will. */
+  /**
+   * Asks the holders in turn. If none answers, {@link #tableOf} tells whether any ever will.
+   *
+   * @param listedIn the members when these were the holders. One that has retired since may have
+   *     handed its copy to a node that is not listed, so its silence proves nothing.
+   */
   static <T> CompletableFuture<T> fromAnyHolder(
       ShardContext context,
       long table,
+      Cluster listedIn,
       List<Integer> holders,
       IntFunction<CompletableFuture<T>> ask) {
     List<CompletableFuture<T>> answers = new ArrayList<>();
@@ -79,7 +86,7 @@ final class LostKeys {
             holders,
             holder -> {
               CompletableFuture<T> answer = ask.apply(holder);
-              if (!context.ledger().state().cluster().isRetired(holder)) {
+              if (!listedIn.isRetired(holder)) {
                 answers.add(answer);
               }
               return answer;

@@ -151,6 +151,7 @@ final class RawKeys {
     return LostKeys.fromAnyHolder(
         context,
         all.table(),
+        state.cluster(),
         context.byPromise(context.ledger().state(), holders, usual),
         holder ->
             context
