@@ -299,6 +299,20 @@ class SwappedCopyTest {
   }
 
   @Test
+  void aNightlyJobMayRenameFirst() throws SQLException {
+    String refill = COPY.replace("next", "t") + "TABLE old@";
+    run(admin, "DROP VIEW v@; ALTER TABLE t@ RENAME TO old@");
+    run(admin, refill);
+
+    for (int night = 2; night < 5; night++) {
+      run(admin, "INSERT INTO t@ VALUES (" + night + ")");
+      run(admin, "DROP TABLE old@; ALTER TABLE t@ RENAME TO old@;" + refill);
+    }
+
+    assertThat(count()).isEqualTo(4);
+  }
+
+  @Test
   void aNightlyJobMayExchangeTwoNames() throws SQLException {
     run(admin, "DROP VIEW v@");
 

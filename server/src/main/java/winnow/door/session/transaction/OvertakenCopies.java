@@ -36,7 +36,7 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
       String name = taker.name();
       List<Long> sources =
           links.stream().filter(link -> link.copy() == id).map(Link::source).toList();
-      if (sources.contains(holder.id())) {
+      if (sources.contains(holder.id()) || isRetired(taker, holder)) {
         continue;
       }
       if (!names().hasMeant(name, id)) {
@@ -48,6 +48,13 @@ record OvertakenCopies(Catalog before, Catalog after, List<Link> links) {
       }
     }
     return implied;
+  }
+
+  /** Whether it only makes room for a third table, which gets its name. */
+  private boolean isRetired(Table taker, Table holder) {
+    String was = Relations.name(before, taker.id());
+    Table heir = was == null ? null : after.tables().get(was);
+    return heir != null && heir.id() != holder.id();
   }
 
   /** Under what may be a scratch name, a new table counts only through an earlier copy. */
