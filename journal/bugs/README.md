@@ -291,18 +291,20 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Hundreds of views on a small node kept failing, and raised no alarm](many-views-fail-together.md) | Mended | |
 | New | [`load`, `export` and `restore --table` failed on nodes of c6ed313f](new-commands-fail-on-old-nodes.md) | Mended | |
 | New | [One failed request ended a checkpoint's try](one-failed-request-ends-a-try.md) | Mended | |
-| New | [A copy from before another swap took the name, without the rows that had come since](overtaken-copy-swaps-in.md) | Mended | |
+| New | [A copy from before another swap took the name, without the rows that had come since](overtaken-copy-swaps-in.md) | Mended in part | One form, in the known issues |
 | New | [One bad row failed the readers of a view's other groups](pattern-meets-a-failing-group.md) | Mended | |
 | New | [A voter that was only paused waited as after a reboot](paused-voter-waits-as-after-a-reboot.md) | Mended | |
-| New | [On starved cores, an election outlasts a read](starved-election-outlasts-a-read.md) | Mended | |
+| New | [On starved cores, an election outlasts a read](starved-election-outlasts-a-read.md) | Explained | Nothing was changed. |
 | New | [Subqueries of an `INSERT` passed the checks of copies and of positions](subqueries-pass-the-checks-of-writes.md) | Mended | |
 | New | [A subscription skipped the messages that its cluster had lost](subscription-skips-after-going-back.md) | Mended | |
-| New | [A sink's successor skipped an amendment, and wrote old keys twice](successor-skips-a-second-copy.md) | Mended | |
+| New | [A sink's successor skipped an amendment, and wrote old keys twice](successor-skips-a-second-copy.md) | Mended in part | One form, in the known issues |
 | New | [`backup --take-over` let rows expire that the new folder lacked](take-over-keeps-the-old-mark.md) | Mended | |
 | New | [The record of times grew with the rate of rounds](times-grow-with-rounds.md) | Mended | |
 | New | [A read of the past waited for a keeper that had just started](wait-for-a-cold-keeper.md) | Mended | |
 | New | [An aggregate of each of 1,200 columns took a minute](wide-aggregates-are-slow.md) | Mended | |
 | New | [Three sorted reads of a wide table ended all nodes](wide-sorts-end-nodes.md) | Mended | |
 | New | [Views over texts of megabytes stayed unmade, and held up small reports](wide-views-stay-unmade.md) | Mended | |
+| New | [Many idle subscriptions filled a small node's heap](tls-subscriptions-fill-the-heap.md) | Mended | |
+| New | [A sender that trickled within a long row kept other long rows out](trickling-sender-keeps-its-turn.md) | Mended in part | A sender at just over 32 kB/s |
 
 Seen once and unexplained: [a slow survey after a power loss](slow-survey-after-power-loss.md).
