@@ -55,6 +55,7 @@ class CommandsUnderFaultsTest {
   }
 
   @BeforeEach
+  @Timeout(180)
   void awaitHealth() throws SQLException {
     awaitWritableNodes(3);
   }

@@ -25,6 +25,7 @@ import winnow.cluster.ledger.MemberCommand;
 import winnow.cluster.overlay.SpareVoters;
 import winnow.cluster.raft.log.Leadership;
 import winnow.cluster.raft.log.LedgerEntry;
+import winnow.cluster.raft.log.LogEnd;
 import winnow.cluster.raft.log.Proposal;
 import winnow.cluster.raft.log.Voters;
 import winnow.cluster.raft.membership.AddressClaim;
@@ -332,7 +333,7 @@ public final class MembershipManager {
   private void forgetDecrees(long now) {
     if (server.appliedEnd().index() >= notedEnd) {
       decreedAtMillis.values().removeIf(at -> at < endNotedAtMillis && now - at >= REPEAT_MILLIS);
-      notedEnd = server.end().index();
+      notedEnd = server.endIfOpen().map(LogEnd::index).orElse(Long.MAX_VALUE);
       endNotedAtMillis = now;
     }
   }

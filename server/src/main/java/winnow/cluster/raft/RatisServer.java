@@ -316,6 +316,15 @@ public final class RatisServer {
         : new LogEnd(last.getTerm(), last.getIndex());
   }
 
+  /** None once the log is closed, which a write that fails does at any moment. */
+  Optional<LogEnd> endIfOpen() {
+    try {
+      return Optional.of(end());
+    } catch (IllegalArgumentException | IllegalStateException _) {
+      return Optional.empty();
+    }
+  }
+
   /** The last entry that has been synced. None once the log is closed. */
   Optional<LogEnd> syncedEnd() {
     try {
@@ -373,7 +382,9 @@ public final class RatisServer {
   boolean isHeldUp() {
     long entry = lastHeldUp;
     return appliedEnd().index() < yieldedAt
-        || (entry >= 0 && division.getRaftLog().getFlushIndex() < entry && entry <= end().index());
+        || (entry >= 0
+            && division.getRaftLog().getFlushIndex() < entry
+            && endIfOpen().filter(end -> entry <= end.index()).isPresent());
   }
 
   /** The followers that have not answered this leader for so long. */

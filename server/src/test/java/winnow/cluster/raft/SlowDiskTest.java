@@ -84,6 +84,19 @@ class SlowDiskTest {
     }
   }
 
+  /** A leader's beat may come just after a full disk has closed its log. */
+  @Test
+  void aClosedLogMayBeAskedForItsEnd() {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      RatisServer server = cluster.leader().ledger().server();
+      assertThat(server.endIfOpen()).isPresent();
+
+      cluster.leader().stop();
+
+      await("the closed log", () -> server.endIfOpen().isEmpty());
+    }
+  }
+
   /** A new leader adds entries until one is committed, so each append would need a new sync. */
   @Test
   void aLeaderCommitsThoughEverySyncOfItsFollowerOutlastsTheCall() {
