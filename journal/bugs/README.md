@@ -307,5 +307,6 @@ New bugs include faults of tests, and bugs that a fix caused and no release had.
 | New | [Many idle subscriptions filled a small node's heap](tls-subscriptions-fill-the-heap.md) | Mended | |
 | New | [A sender that trickled within a long row kept other long rows out](trickling-sender-keeps-its-turn.md) | Mended in part | A sender at just over 32 kB/s |
 | New | [A leader whose disk filled could end](full-disk-ends-a-leader.md) | Mended | |
+| New | [A grouping that was short of memory waited 10 s and was refused](scans-wait-for-each-others-dictionaries.md) | Mended | |
 
 Seen once and unexplained: [a slow survey after a power loss](slow-survey-after-power-loss.md).

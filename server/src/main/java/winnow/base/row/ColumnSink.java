@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnSink {
   private static final int MAX_KEPT_BYTES = 2 << 20;
+  private static final int LONGEST_SHORT_BYTES = 512;
   private static final byte[] NO_BYTES = {};
   private static final int[] NO_INTS = {};
   private static final long[] NO_LONGS = {};
@@ -36,12 +37,14 @@ public final class ColumnSink {
   }
 
   /**
-   * A longer copy of an array of values, once the heap has room for it. Past a few megabytes it
-   * grows by less than is wanted, since a huge value is seldom followed by another.
+   * A longer copy of an array of values, once the heap has room for it. For huge values it grows by
+   * less than is wanted, since one is seldom followed by another. Short ones get it all: a query's
+   * thread waits for memory at each step, and holds that of the step before meanwhile.
    */
-  public static byte[] grown(byte[] data, int needed, long wanted) {
+  public static byte[] grown(byte[] data, int values, int needed, long wanted) {
     long modest = Math.max(needed + needed / 16L, data.length * 3L / 2);
-    long length = needed > MAX_KEPT_BYTES ? Math.min(wanted, modest) : wanted;
+    boolean areHuge = needed > MAX_KEPT_BYTES && needed / Math.max(1, values) > LONGEST_SHORT_BYTES;
+    long length = areHuge ? Math.min(wanted, modest) : wanted;
     Effort.allocating(needed);
     if (length > needed) {
       Effort.copying(length);
@@ -103,7 +106,7 @@ public final class ColumnSink {
       throw new WinnowException(SqlState.LIMIT_EXCEEDED, "a batch's column exceeds 2 GB");
     }
     if (end + slackBytes > data.length) {
-      data = grown(data, end + slackBytes, roomFor(end) + slackBytes);
+      data = grown(data, size, end + slackBytes, roomFor(end) + slackBytes);
     }
     return data;
   }

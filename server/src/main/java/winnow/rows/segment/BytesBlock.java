@@ -99,7 +99,7 @@ final class BytesBlock {
     if (needed > data.length) {
       long likely = (long) needed * rows.count() / places;
       long cautious = (long) needed + Math.max(needed, 1 << 20);
-      data = ColumnSink.grown(data, needed, Math.min(likely + likely / 16, cautious));
+      data = ColumnSink.grown(data, places, needed, Math.min(likely + likely / 16, cautious));
     }
   }
 
